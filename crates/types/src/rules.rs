@@ -430,6 +430,12 @@ impl Rules {
         self >= Self(7)
     }
 
+    /// Fees, reversals, retaken withdrawals and escrows count in the reckoning of the venue's debt. Before, each moved
+    /// some of that debt from one customer to another.
+    pub fn reckons_every_flow(self) -> bool {
+        self >= Self(8)
+    }
+
     /// Money is taken back from isolated pools too, and a family has its late money in common. Before, only cross
     /// pools paid, and each account had its own.
     pub fn reaches_all_pools(self) -> bool {
@@ -557,6 +563,11 @@ impl Rules {
     /// followed the mark.
     pub fn doubts_margins(self) -> bool {
         self >= Self(4)
+    }
+
+    /// Nor does it raise the initial margin for which a pool loses quotes or triggers.
+    pub fn doubts_initial_margins(self) -> bool {
+        self >= Self(8)
     }
 
     /// An entry with both a customer's and a program's cancel-all has one result. Before, it may have been executed

@@ -2,6 +2,7 @@
 
 use crate::agents::{KeyNote, KeyNotes};
 use crate::allowance::AllowanceRow;
+use crate::late_deposits::{CreditRow, UnnotedRow};
 use crate::restore::collecting::SuretyRow;
 use crate::restore::debts::DebtRow;
 use crate::restore::gifts::GiverRow;
@@ -16,6 +17,8 @@ pub(crate) struct Customers {
     pub two_step: SideTable<TwoStepRow>,
     pub givers: SideTable<GiverRow>,
     pub key_notes: KeyNotes,
+    pub credits: SideTable<CreditRow>,
+    pub unnoted: SideTable<UnnotedRow>,
     pub names: SideTable<NameRow>,
     pub recovered: SideTable<RecoveredRow>,
     pub sureties: SideTable<SuretyRow>,
@@ -37,6 +40,8 @@ pub(crate) struct CustomerEdits(
     Edits<TwoStepRow>,
     Edits<GiverRow>,
     Edits<KeyNote>,
+    Edits<CreditRow>,
+    Edits<UnnotedRow>,
     Edits<NameRow>,
     Edits<RecoveredRow>,
     Edits<SuretyRow>,
@@ -58,6 +63,8 @@ impl CustomerEdits {
         self.7.net(sink);
         self.8.net(sink);
         self.9.net(sink);
+        self.10.net(sink);
+        self.11.net(sink);
     }
 }
 
@@ -68,6 +75,8 @@ impl Customers {
             .or_else(|| self.key_notes.load(key, value))
             .or_else(|| self.allowances.load(key, value).map(drop))
             .or_else(|| self.givers.load(key, value).map(drop))
+            .or_else(|| self.credits.load(key, value).map(drop))
+            .or_else(|| self.unnoted.load(key, value).map(drop))
             .or_else(|| self.names.load(key, value).map(drop))
             .or_else(|| self.recovered.load(key, value).map(drop))
             .or_else(|| self.sureties.load(key, value).map(drop))
@@ -81,6 +90,8 @@ impl Customers {
             self.two_step.take_edits(),
             self.givers.take_edits(),
             self.key_notes.rows.take_edits(),
+            self.credits.take_edits(),
+            self.unnoted.take_edits(),
             self.names.take_edits(),
             self.recovered.take_edits(),
             self.sureties.take_edits(),
@@ -97,6 +108,8 @@ impl Customers {
             two_step.all(),
             self.givers.all(),
             key_notes.rows.all(),
+            self.credits.all(),
+            self.unnoted.all(),
             names.all(),
             recovered.all(),
             self.sureties.all(),
@@ -111,6 +124,7 @@ impl Customers {
         let Self { key_notes, names, recovered, requests, .. } = self;
         key_notes.rows.bytes()
             + self.givers.bytes()
+            + self.credits.bytes()
             + names.bytes()
             + recovered.bytes()
             + self.sureties.bytes()

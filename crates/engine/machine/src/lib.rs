@@ -28,6 +28,7 @@ mod held_results;
 mod joining;
 mod keeper;
 mod keys;
+mod late_deposits;
 mod leases;
 mod machine;
 mod movements;

@@ -177,13 +177,14 @@ impl Machine {
         let Some(plain) = sent.funds.unreferenced() else {
             return self.run_referenced(sender, sent, Run::First);
         };
-        let result_at = self.outbox.open.raw.events.len();
+        let (result_at, credit) = (self.outbox.open.raw.events.len(), self.exchange.late_credit());
         self.run_op(sender, &plain, Some(&sent.reference))?;
         let account = match (&self.outbox.open.raw.events[result_at].1, &sent.funds) {
             (Event::Rejected { .. }, _) => return Ok(()),
             (Event::AccountOpened(account), _) | (_, Funds::Deposit { account, .. }) => *account,
             _ => sender,
         };
+        self.note_credit(&sent.reference, credit);
         self.note_movement(sender, sent.clone(), account);
         Ok(())
     }

@@ -126,6 +126,8 @@ impl Machine {
             self.customers.rests.set(key.clone(), None);
             self.exchange.add_owed(account, -wanted);
             self.withdrawals.note_taken(wanted - due);
+        } else {
+            self.undo_deposit(account, deposit, wanted);
         }
         let (reason, out) = (TransferReason::DepositReversed, &mut self.outbox.open.raw);
         let left = wanted - self.exchange.take_back(&family, wanted, reason, out);

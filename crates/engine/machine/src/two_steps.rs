@@ -131,7 +131,7 @@ impl Machine {
     ) -> Result<(), Reject> {
         if run == Run::Again {
             // Custody is not told again, since it may have paid.
-            self.exchange.add_owed(account, amount);
+            self.exchange.owe_withdrawal(account, amount);
             self.change_two_step(|it| it.requested_again += amount);
         } else {
             let reason = TransferReason::WithdrawalRequested;
@@ -198,7 +198,7 @@ impl Machine {
         if self.confirm_withdrawal(&withdrawal, under.clone(), Run::Again).is_err() {
             // A void has given the money back, and has ended the request in the feed.
             let RequestedWithdrawal { account, reference, amount } = withdrawal;
-            self.exchange.add_owed(account, amount);
+            self.exchange.owe_withdrawal(account, amount);
             let row =
                 RequestRow { amount, destination, block, state: WithdrawalState::Confirmed(under) };
             self.customers.requests.set((account, reference), row);

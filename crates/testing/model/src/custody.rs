@@ -111,7 +111,7 @@ impl Model {
     ) -> Result<(), Reject> {
         let RequestedWithdrawal { account, amount, .. } = withdrawal;
         if again {
-            self.now.exchange.withdrawals.request_again(account, amount.0);
+            self.now.exchange.request_again(account, amount.0);
         } else {
             self.now.exchange.check_withdrawing(account, true)?;
             self.check_room(account, amount)?;
@@ -164,9 +164,11 @@ impl Model {
         self.operators.reversers.remove(deposit);
         let rest = exchange.withdrawals.rests.remove(&(account, deposit.clone()));
         exchange.withdrawals.let_off(account, rest.unwrap_or(0));
-        let taken = exchange.gather(&family, rest.unwrap_or(due), |exchange, who, amount| {
-            exchange.take_out(who, amount, TransferReason::DepositReversed)
-        });
+        if rest.is_none() {
+            exchange.undo_deposit(account, deposit, due);
+        }
+        let taken =
+            exchange.take_back(&family, rest.unwrap_or(due), TransferReason::DepositReversed);
         let left = rest.unwrap_or(due) - taken;
         exchange.tell(VENUE, Event::Unrecovered(Atoms(left).into()));
         exchange.withdrawals.debts.owe_venue(account, left);

@@ -156,7 +156,7 @@ impl Exchange {
             true => TransferReason::WithdrawalRequested,
             false => TransferReason::Withdrawal,
         };
-        let amount = self.gather(&[who], owed, |this, who, part| this.take_out(who, part, reason));
+        let amount = self.take_back(&[who], owed, reason);
         self.withdrawals.taken_again += amount;
         self.withdrawals.debts.owe_venue(debtor, owed - amount);
         let mut paid = 0;

@@ -5,6 +5,7 @@
 
 use crate::{
     Model,
+    numbering::Numbering,
     owners::Title,
     slow_lane::{Lanes, Program, Queued, SlowLane},
 };
@@ -71,8 +72,9 @@ impl Model {
             assert!(key.0.is_empty() && value.0.is_empty(), "{whole_key:02x?} has more to it");
         }
         model.follow_generations(generation);
-        let restores = Vec::from_iter(model.restores.keys().copied());
-        model.numbering = crate::numbering::Numbering::after(&restores);
+        if rules < Rules(7) {
+            model.numbering = Numbering::after(&Vec::from_iter(model.restores.keys().copied()));
+        }
         model.sessions_ahead.count_inherited(model.now.exchange.program_time());
         model.now.exchange.withdrawals.is_repeating =
             model.cutoffs.is_some() && model.restores.values().next_back() == Some(&None);
@@ -96,6 +98,13 @@ impl Model {
             }
             0x06 => self.now.exchange.inherit_lease(key.key(), value.next()),
             0x07 => self.inherit_customers(key, value),
+            0x08 if matches!(key.0[0], b't'..=b'w') => {
+                self.recoveries.inherit(key, value, self.last.id)
+            }
+            0x08 if matches!(key.0[0], b'x' | b'y') => {
+                key.next::<u8>();
+                self.closings.insert(key.key(), value.next());
+            }
             0x08 => self.operators.inherit(key, value),
             0x09 => self.keys.inherit_band(key.key(), value.next()),
             0x0a => {
@@ -112,6 +121,7 @@ impl Model {
                 (self.now.exchange.history, _) = (key.key(), value.next::<BlockId>());
                 self.restores.entry(self.now.exchange.history).or_default();
             }
+            0x05 if key.0.is_empty() => self.numbering = Numbering::inherited(value.next()),
             // The dates of order ids, and where each stream stood at each restore.
             0x05 | 0x0f => _ = (key.rest(), value.rest()),
             _ => panic!("no release had table {table:#x}"),

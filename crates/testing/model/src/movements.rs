@@ -54,7 +54,9 @@ impl Model {
             }
             _ => AccountId::VENUE,
         };
+        let credit = self.now.exchange.late_credit();
         self.perform(request, &op, Some(&sent.reference))?;
+        self.now.exchange.note_credit(&sent.reference, credit);
         if !matches!(self.now.exchange.events[told].1, Event::Rejected { .. }) {
             self.note_movement(who, sent.clone(), account);
         }

@@ -24,6 +24,10 @@ impl Numbering {
         Self { first_run: floor + width / 4, unseen: 0 }
     }
 
+    pub fn inherited(first_run: u64) -> Self {
+        Self { first_run, unseen: 0 }
+    }
+
     pub fn id_of(&self, order: OrderId) -> ClientOrderId {
         let order = order.0 + self.unseen;
         ClientOrderId((1 << 52) + 1_024 * ((self.first_run + order / 1_000) % RUNS) + order % 1_000)

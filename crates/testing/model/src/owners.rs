@@ -151,6 +151,7 @@ impl Lanes {
         let refund = self.title(program).escrow();
         if let Some(upgrade) = self.title(program).upgrade.take() {
             self.exchange.credit(upgrade.queued.sender, refund, TransferReason::Gas);
+            self.exchange.note_away(upgrade.queued.sender, -refund);
             self.add_memory(self.programs[&program].deployer, -upgrade.memory());
             self.tell_change_by(upgrade.queued.sender, program, ProgramChange::CalledOff, has_sent);
         }

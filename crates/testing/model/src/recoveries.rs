@@ -1,6 +1,6 @@
 //! Recovering a lost key, as `docs/operators/customers.md` gives it.
 
-use crate::{Model, exchange::need};
+use crate::{Model, exchange::need, inherit::Reader};
 use kestrel_types::{RecoveryStage::*, *};
 use std::collections::BTreeMap;
 
@@ -18,6 +18,16 @@ pub struct Recoveries {
 }
 
 impl Recoveries {
+    pub fn inherit(&mut self, key: &mut Reader, value: &mut Reader, last: BlockId) {
+        match key.next::<u8>() {
+            b't' => _ = self.ages.insert(key.key(), last.number.0 + 1 - value.next::<u64>()),
+            b'u' => self.added_alone = Some(value.next()),
+            b'v' => _ = self.pending.insert(key.key(), value.next()),
+            // Each row has the longest of its own and the later ones.
+            _ => self.delays.push((key.key(), value.next())),
+        }
+    }
+
     /// The longest of the one that the account was opened under, and all later ones.
     fn delay_of(&self, who: AccountId) -> Millis {
         let apply =

@@ -263,6 +263,7 @@ impl SlowLane {
         let unpaid = self.unpaid.entry(now.exchange.master(sender).unwrap_or(sender)).or_default();
         *unpaid += fee;
         if now.exchange.move_margin(sender, -*unpaid, TransferReason::Gas).is_ok() {
+            now.exchange.note_away(sender, -*unpaid);
             self.gas_fees += std::mem::take(unpaid);
         }
     }
@@ -301,6 +302,7 @@ impl SlowLane {
         for (queued, receipt) in settled.iter().zip(receipts) {
             if !queued.is_on_credit {
                 self.gas_fees += receipt.fee.0;
+                now.exchange.note_away(queued.sender, -receipt.fee.0);
                 let unused = queued.escrow() - receipt.fee.0;
                 let returned = now.exchange.move_margin(queued.sender, unused, TransferReason::Gas);
                 returned.expect("a sender can always be paid");

@@ -65,11 +65,6 @@ impl Withdrawals {
         self.debts.owe_venue(who, owed - amount);
     }
 
-    pub fn request_again(&mut self, who: AccountId, amount: i128) {
-        self.debts.owe_venue(who, amount);
-        self.requested_again += amount;
-    }
-
     pub fn pending(&self) -> impl Iterator<Item = &WithdrawalRequest> {
         self.requests.values().filter(|it| it.state == WithdrawalState::Pending)
     }
@@ -119,13 +114,16 @@ impl Exchange {
         self.check_status(who, AccountStatus::NoWithdrawals)
     }
 
+    pub fn request_again(&mut self, who: AccountId, amount: i128) {
+        self.owe_withdrawal(who, amount);
+        self.withdrawals.requested_again += amount;
+    }
+
     /// Has an account pay what a debtor owes of reversed deposits.
     pub fn collect_rests(&mut self, who: AccountId, debtor: AccountId) {
         for (name, rest) in self.withdrawals.rests.clone().into_iter().filter(|it| it.0.0 == debtor)
         {
-            let taken = self.gather(&[who], rest, |this, who, part| {
-                this.take_out(who, part, TransferReason::DepositReversed)
-            });
+            let taken = self.take_back(&[who], rest, TransferReason::DepositReversed);
             self.withdrawals.rests.insert(name, rest - taken);
             self.withdrawals.let_off(debtor, taken);
             self.withdrawals.taken_again += taken;
@@ -159,7 +157,7 @@ impl Exchange {
 
 impl Model {
     pub(crate) fn take_again(&mut self, PaidOut { account, reference, amount }: PaidOut) {
-        let Withdrawals { requests, debts, .. } = &mut self.now.exchange.withdrawals;
+        let requests = &mut self.now.exchange.withdrawals.requests;
         if let Some(request) = requests.get_mut(&(account, reference.clone()))
             && request.withdrawal.amount == amount
             && !matches!(request.state, WithdrawalState::Confirmed(_))
@@ -170,7 +168,7 @@ impl Model {
             if before.state == WithdrawalState::Pending {
                 self.now.exchange.withdrawals.requested_again -= amount.0;
             } else {
-                debts.owe_venue(account, amount.0);
+                self.now.exchange.owe_withdrawal(account, amount.0);
             }
             return;
         }
@@ -184,7 +182,7 @@ impl Model {
             exchange.withdrawals.taken_again += amount.0;
             Funds::WithdrawFees(amount)
         } else {
-            exchange.withdrawals.debts.owe_venue(account, amount.0);
+            exchange.owe_withdrawal(account, amount.0);
             Funds::Withdraw(amount)
         };
         let movement = Movement { reference, funds };

@@ -152,6 +152,9 @@ impl Engine {
     ) -> Result<(), Reject> {
         if self.is_move(account, amount)? {
             self.add_collateral(Pool::Cross(account), amount);
+            if reason == TransferReason::Gas {
+                self.note_escrow(account, -amount);
+            }
             self.report_cash(account, amount, reason, out);
         }
         Ok(())
@@ -168,8 +171,9 @@ impl Engine {
         if self.is_move(account, amount)? {
             self.controls.check_milder(account, AccountStatus::NoWithdrawals)?;
             self.draw(Pool::Cross(account), amount)?;
-            if matches!(reason, TransferReason::Program(_)) {
-                self.note_away(account, amount);
+            match reason {
+                TransferReason::Program(_) => self.note_away(account, amount),
+                _ => self.note_escrow(account, amount),
             }
             self.report_cash(account, -amount, reason, out);
         }

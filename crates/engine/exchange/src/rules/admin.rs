@@ -153,14 +153,11 @@ impl Engine {
         // While there is debt, that much of the fees is all that backs the users' money.
         let doubt = self.fund_pool().map_or(Atoms::ZERO, |pool| self.doubt(pool).loss);
         let debt = (doubt - self.own_insurance()).max(Atoms::ZERO);
-        check(
-            amount <= self.collateral(own) + self.venue.fees + gas_fees - debt,
-            Reject::CashShort,
-        )?;
+        check(amount <= self.fees_held(gas_fees) - debt, Reject::CashShort)?;
         let stray = amount.min(self.collateral(own));
         self.add_collateral(own, -stray);
         self.venue.fees -= amount - stray;
-        self.venue.net_deposits -= amount;
+        self.let_fees_leave(amount, self.fees_held(gas_fees));
         out.done(AccountId::VENUE);
         out.transfer(AccountId::VENUE, -stray, TransferReason::Withdrawal);
         Ok(())

@@ -3,6 +3,8 @@
 //!
 //! The share leaves the account, since money that stayed there could be traded to a friend.
 //! A deposit gets a credit for the share that it would leave at once, and so bears only newer debt.
+//!
+//! Fees bear their part like any money, so the venue's own account counts as one more customer.
 
 use crate::limits::check;
 use crate::math;
@@ -34,21 +36,38 @@ impl Engine {
 
     fn rate_of_totals(&self) -> Option<DebtRate> {
         let debt = self.rules.shares_debt().then(|| self.debt()).filter(|it| *it > Atoms::ZERO)?;
-        let (held, late) = (self.money_held(), self.late_money(AccountId::VENUE));
+        let (held, late) = (self.money_held(), self.all_late_money());
         let on_all = DebtRate { debt: debt + late.credit, base: held };
         // Once the debt has fallen, credits exceed their shares, and older money bears it alone.
         let is_spared = late.amount < held && on_all.of(late.amount) <= late.credit;
         Some(if is_spared { DebtRate { debt, base: held - late.amount } } else { on_all })
     }
 
-    /// An account's, or the sum of all for account 0.
-    pub(super) fn late_money(&self, account: AccountId) -> LateMoney {
+    fn late_row(&self, account: AccountId) -> LateMoney {
         self.late_money.get(&(account, ALL_MARKETS)).copied().unwrap_or_default()
+    }
+
+    pub(super) fn all_late_money(&self) -> LateMoney {
+        self.late_row(AccountId::VENUE)
+    }
+
+    pub(super) fn late_money(&self, account: AccountId) -> LateMoney {
+        if account == AccountId::VENUE { LateMoney::default() } else { self.late_row(account) }
+    }
+
+    /// The sum of all late money's credits. A deposit raises it by its own.
+    pub fn late_credit(&self) -> Atoms {
+        self.all_late_money().credit
+    }
+
+    /// Whether anybody has late money, or has withdrawn during the present debt.
+    pub fn is_reckoning(&self) -> bool {
+        !(self.withheld.is_empty() && self.late_money.is_empty() && self.outflows.is_empty())
     }
 
     pub(super) fn add_late_money(&mut self, account: AccountId, amount: Atoms, credit: Atoms) {
         for id in [account, AccountId::VENUE] {
-            let old = self.late_money(id);
+            let old = self.late_row(id);
             let new = LateMoney { amount: old.amount + amount, credit: old.credit + credit };
             self.late_money.set((id, ALL_MARKETS), (new.amount > Atoms::ZERO).then_some(new));
         }
@@ -116,7 +135,7 @@ impl Engine {
     }
 
     /// The same for a withdrawal, of whose share a part may later come back.
-    pub(super) fn count_withdrawal(&mut self, account: AccountId, amount: Atoms) {
+    fn count_withdrawal(&mut self, account: AccountId, amount: Atoms) {
         let (rate, before) = (self.debt_rate(), self.late_money(account));
         self.use_late_money(account, amount);
         if let Some(rate) = rate.filter(|_| self.rules.returns_excess_shares()) {
@@ -131,12 +150,50 @@ impl Engine {
 
     /// What a withdrawal must leave behind, if its pool can spare that too.
     pub(super) fn share_of_debt(&mut self, pool: Pool, amount: Atoms) -> Result<Atoms, Reject> {
-        let Some((rate, most)) = self.terms_of_leaving() else { return Ok(Atoms::ZERO) };
+        if self.terms_of_leaving().is_none() {
+            return Ok(Atoms::ZERO);
+        }
         check(amount <= self.money_held(), Reject::VenueInDebt)?;
-        let share = rate.of(amount) - self.usable_credit(self.owner(pool), rate);
-        let share = share.clamp(Atoms::ZERO, most);
+        let share = self.share_of(self.owner(pool), amount);
         self.check_withdrawable(pool, amount + share).or(Err(Reject::VenueInDebt))?;
         Ok(share)
+    }
+
+    /// For an amount that the venue holds.
+    pub(super) fn share_of(&self, account: AccountId, amount: Atoms) -> Atoms {
+        self.terms_of_leaving().map_or(Atoms::ZERO, |(rate, most)| {
+            (rate.of(amount) - self.usable_credit(account, rate)).clamp(Atoms::ZERO, most)
+        })
+    }
+
+    /// The most that can leave the venue if it and its share must come out of `free`.
+    pub(super) fn most_to_leave(&self, account: AccountId, free: Atoms) -> Atoms {
+        let Some((rate, share_max)) = self.terms_of_leaving() else { return free };
+        let credit = self.usable_credit(account, rate);
+        let most = math::pro_rata_down(free + credit, rate.base, rate.base + rate.debt);
+        most.max(free - share_max).min(free).min(self.money_held())
+    }
+
+    /// Books money that leaves the venue, once the caller has taken it from its pool or from the fees. The share comes
+    /// from `payer`'s cross pool.
+    pub(super) fn let_leave(
+        &mut self,
+        [customer, payer]: [AccountId; 2],
+        [amount, share]: [Atoms; 2],
+        out: &mut Output,
+    ) {
+        self.count_withdrawal(customer, amount);
+        self.venue.net_deposits -= amount;
+        self.recounting(customer, |this| this.withhold_from([customer, payer], share, out));
+    }
+
+    /// Books fees that have been taken out. Their share is at most the fees that are `left`.
+    pub(super) fn let_fees_leave(&mut self, amount: Atoms, left: Atoms) {
+        if !self.rules.reckons_every_flow() || amount > self.money_held() {
+            return self.venue.net_deposits -= amount;
+        }
+        let share = self.share_of(AccountId::VENUE, amount).min(left.max(Atoms::ZERO));
+        self.let_leave([AccountId::VENUE; 2], [amount, share], &mut Output::default());
     }
 
     /// An account as its owner sees it, with only that as withdrawable which could leave the venue.
@@ -145,26 +202,36 @@ impl Engine {
         if self.owes(id) && self.rules.pulls_debtors_quotes() {
             info.withdrawable = Atoms::ZERO;
         }
-        if let Some((rate, share_max)) = self.terms_of_leaving() {
-            let (free, credit) = (info.withdrawable, self.usable_credit(id, rate));
-            let most = math::pro_rata_down(free + credit, rate.base, rate.base + rate.debt);
-            info.withdrawable = most.max(free - share_max).min(free).min(self.money_held());
-        }
+        info.withdrawable = self.most_to_leave(id, info.withdrawable);
         Ok(info)
     }
 
     /// Moves an amount from an account to the fund, which then owes it. A negative one returns it.
     pub(super) fn withhold(&mut self, account: AccountId, amount: Atoms, out: &mut Output) {
-        if amount != Atoms::ZERO {
-            let owed = self.withheld(Some(account)) + amount;
-            self.withheld.set((account, ALL_MARKETS), (owed > Atoms::ZERO).then_some(owed));
-            self.venue.reserves.withheld += amount;
-            self.insure(Pool::Cross(account), -amount, out);
+        self.withhold_from([account; 2], amount, out);
+    }
+
+    fn withhold_from(&mut self, [account, payer]: [AccountId; 2], amount: Atoms, out: &mut Output) {
+        if amount == Atoms::ZERO {
+            return;
+        }
+        let owed = self.withheld(Some(account)) + amount;
+        self.withheld.set((account, ALL_MARKETS), (owed > Atoms::ZERO).then_some(owed));
+        self.venue.reserves.withheld += amount;
+        if account == AccountId::VENUE {
+            self.venue.fees -= amount;
+            self.venue.insurance += amount;
+        } else {
+            self.insure(Pool::Cross(payer), -amount, out);
         }
     }
 
     pub(super) fn return_withheld(&mut self, out: &mut Output) {
-        if self.withheld.is_empty() && self.late_money.is_empty() && self.outflows.is_empty() {
+        if !self.unshared.is_empty() && self.shortfall() == Atoms::ZERO {
+            let debtors = Vec::from_iter(self.unshared.keys().copied());
+            debtors.into_iter().for_each(|it| self.unshared.set(it, None));
+        }
+        if !self.is_reckoning() {
             self.set_reckoning(None);
         } else if self.shortfall() == Atoms::ZERO {
             self.return_all_shares(out);

@@ -32,12 +32,10 @@ impl Engine {
         let pool = Pool::Cross(account);
         self.check_withdrawable(pool, amount)?;
         let share = self.share_of_debt(pool, amount)?;
-        self.count_withdrawal(account, amount);
         self.add_collateral(pool, -amount);
-        self.venue.net_deposits -= amount;
         out.done(account);
         out.transfer(account, -amount, reason);
-        self.recounting(account, |this| this.withhold(account, share, out));
+        self.let_leave([account; 2], [amount, share], out);
         Ok(())
     }
 
@@ -51,8 +49,11 @@ impl Engine {
 
     /// How much of a sum the fees lack, of which the slow lane has earned `gas_fees`.
     pub fn fees_lacking(&self, amount: Atoms, gas_fees: Atoms) -> Atoms {
-        let held = self.collateral(Pool::Cross(AccountId::VENUE)) + self.venue.fees + gas_fees;
-        (amount - held.max(Atoms::ZERO)).max(Atoms::ZERO)
+        (amount - self.fees_held(gas_fees).max(Atoms::ZERO)).max(Atoms::ZERO)
+    }
+
+    pub(super) fn fees_held(&self, gas_fees: Atoms) -> Atoms {
+        self.collateral(Pool::Cross(AccountId::VENUE)) + self.venue.fees + gas_fees
     }
 
     /// Takes fees that have been paid out already.
@@ -63,7 +64,7 @@ impl Engine {
             self.venue.fees += lacking;
         }
         self.venue.fees -= amount;
-        self.venue.net_deposits -= amount;
+        self.let_fees_leave(amount, self.fees_held(gas_fees));
     }
 
     pub(super) fn adjust_isolated(

@@ -54,6 +54,7 @@ mod step_back;
 mod sweep;
 mod takeovers;
 mod takers;
+mod taking_back;
 mod trade;
 mod trigger_turns;
 mod triggers;

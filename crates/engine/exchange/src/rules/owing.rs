@@ -98,26 +98,12 @@ impl Engine {
         parts.iter().map(|it| it.1).sum()
     }
 
-    /// Takes up to so much that custody does not hold from some accounts, as far as it is withdrawable. Says how much.
-    pub fn take_back(
-        &mut self,
-        accounts: &[AccountId],
-        most: Atoms,
-        reason: TransferReason,
-        out: &mut Output,
-    ) -> Atoms {
-        let parts = self.withdrawable_parts(accounts, most);
-        for &(pool, amount) in &parts {
-            self.use_late_money(self.owner(pool), amount);
-            self.take_from(pool, amount);
-            self.venue.net_deposits -= amount;
-            out.transfer(self.owner(pool), -amount, reason);
-        }
-        parts.iter().map(|it| it.1).sum()
-    }
-
     /// Where some accounts could withdraw up to so much in all: from their cross pools, and then the isolated ones.
-    fn withdrawable_parts(&self, accounts: &[AccountId], mut most: Atoms) -> Vec<(Pool, Atoms)> {
+    pub(super) fn withdrawable_parts(
+        &self,
+        accounts: &[AccountId],
+        mut most: Atoms,
+    ) -> Vec<(Pool, Atoms)> {
         let with_isolated = accounts.iter().filter(|_| self.rules.reaches_all_pools());
         let isolated = with_isolated.flat_map(|&it| self.isolated_pools(it));
         let pools = accounts.iter().map(|&it| Pool::Cross(it)).chain(isolated);
@@ -130,7 +116,7 @@ impl Engine {
         pools.filter_map(part).collect()
     }
 
-    fn take_from(&mut self, pool: Pool, amount: Atoms) {
+    pub(super) fn take_from(&mut self, pool: Pool, amount: Atoms) {
         self.add_collateral(pool, -amount);
         if let Pool::Isolated(stake) = pool {
             self.note_adjustment(stake, -amount);

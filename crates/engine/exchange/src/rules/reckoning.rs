@@ -45,7 +45,14 @@ impl Engine {
         }
     }
 
-    fn outflow(&self, customer: AccountId) -> Outflow {
+    /// Call it when the exact rate may rise although the shortfall does not. Nothing comes back until a new one is proven.
+    pub(super) fn reckon_anew(&mut self) {
+        let anew =
+            |it: Reckoning| Reckoning { trial: it.trial, proven: it.proven, ..<_>::default() };
+        self.set_reckoning(self.reckoning().map(anew));
+    }
+
+    pub(super) fn outflow(&self, customer: AccountId) -> Outflow {
         self.outflows.get(&(customer, ALL_MARKETS)).map(|it| it.0).unwrap_or_default()
     }
 
@@ -133,6 +140,14 @@ impl Engine {
         }
     }
 
+    /// Notes money that the venue holds for an account and will give back. If negative, it has been given back or spent.
+    #[inline]
+    pub fn note_escrow(&mut self, account: AccountId, amount: Atoms) {
+        if !self.late_money.is_empty() && self.rules.reckons_every_flow() {
+            self.note_away(account, amount);
+        }
+    }
+
     /// A close's part of a round. Call it while the fund has a shortfall.
     pub(super) fn reckon(&mut self, out: &mut Output) {
         let (mut round, shortfall) = (self.reckoning().unwrap_or_default(), self.shortfall());
@@ -151,20 +166,26 @@ impl Engine {
     }
 
     fn first_to_reckon(&self, from: AccountId) -> Option<AccountId> {
-        let from = (from.max(AccountId(1)), ALL_MARKETS);
-        let late = self.late_money.range(from..).next().map(|it| it.0.0);
-        late.into_iter().chain(self.outflows.range(from..).next().map(|it| it.0.0)).min()
+        // The first row of late money has the sums.
+        let late = self.late_money.range((from.max(AccountId(1)), ALL_MARKETS)..).next();
+        let left = self.outflows.range((from, ALL_MARKETS)..).next();
+        late.map(|it| it.0.0).into_iter().chain(left.map(|it| it.0.0)).min()
+    }
+
+    /// What a customer has in its accounts, or may yet get back.
+    pub(super) fn not_lost(&self, customer: AccountId) -> Atoms {
+        let accounts = self.controls.family_of(customer).filter_map(|it| self.account(it).ok());
+        let held = accounts.map(|it| it.total_collateral().max(it.total_equity()).max(Atoms::ZERO));
+        held.sum::<Atoms>() + self.outflow(customer).away
     }
 
     /// A credit for money that is gone could never be used, and would raise everybody else's rate for good.
     fn drop_lost_credit(&mut self, customer: AccountId) {
-        let (late, away) = (self.late_money(customer), self.outflow(customer).away);
+        let late = self.late_money(customer);
         if late.amount == Atoms::ZERO {
             return;
         }
-        let accounts = self.controls.family_of(customer).filter_map(|it| self.account(it).ok());
-        let held = accounts.map(|it| it.total_collateral().max(it.total_equity()).max(Atoms::ZERO));
-        let left = held.sum::<Atoms>() + away;
+        let left = self.not_lost(customer);
         if left < late.amount {
             let credit = math::pro_rata(late.credit, left, late.amount);
             self.add_late_money(customer, left - late.amount, credit - late.credit);
@@ -185,7 +206,7 @@ impl Engine {
         let anew = Reckoning { next: AccountId::default(), sums: [Atoms::ZERO; 2], ..done };
         if base <= Atoms::ZERO {
             // No money bears so low a rate, so it starts again from above.
-            let debt = shortfall + self.late_money(AccountId::VENUE).credit;
+            let debt = shortfall + self.late_credit();
             return Reckoning {
                 trial: DebtRate { debt, base: self.money_held() }.bounded(),
                 ..anew

@@ -292,7 +292,7 @@ impl ShardMut<'_> {
     pub(super) fn doubt_if(&mut self, doubts: Doubts, pool: Pool) -> Atoms {
         match doubts {
             Doubts::Counted => self.loss_in_doubt(pool),
-            Doubts::Favoured if self.common.has_rival_prices() => -self.doubt_seen(pool).gain,
+            Doubts::Favoured if self.common.has_rival_prices() => -self.free_in_doubt(pool),
             Doubts::Ignored | Doubts::Favoured => Atoms::ZERO,
         }
     }

@@ -95,7 +95,7 @@ impl ShardMut<'_> {
     fn choose_trims(&mut self, account: AccountId, trims: &mut Vec<Trim>) -> RemoveReason {
         let pool = Pool::Cross(account);
         let free = self.free_up_to(account, Atoms::ZERO);
-        let mut free = if free < Atoms::ZERO { free + self.doubt_seen(pool).gain } else { free };
+        let mut free = if free < Atoms::ZERO { free + self.free_in_doubt(pool) } else { free };
         if free >= Atoms::ZERO {
             return RemoveReason::MarginShort;
         }

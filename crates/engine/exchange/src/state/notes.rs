@@ -12,7 +12,7 @@ pub type StakeKey = (AccountId, MarketId);
 pub type Letter = Option<u8>;
 
 pub const SHARD_TABLES: usize = 7;
-pub const VENUE_TABLES: usize = 15;
+pub const VENUE_TABLES: usize = 16;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
 pub type VenueTable<V> = Table<V, 1>;
@@ -49,6 +49,7 @@ impl Engine {
             &self.owed,
             &self.late_money,
             &self.outflows,
+            &self.unshared,
             &self.reckoning,
             &self.fee_tiers,
             &self.funding_carry,
@@ -70,6 +71,7 @@ impl Engine {
             &mut self.common.owed,
             &mut self.late_money,
             &mut self.outflows,
+            &mut self.unshared,
             &mut self.reckoning,
             &mut self.fee_tiers,
             &mut self.common.funding_carry,

@@ -140,7 +140,13 @@ impl Reach {
     /// The initial margin of an exposure.
     #[inline(always)]
     pub fn initial(&self, market: &Market, exposure: i64) -> Atoms {
-        let (value, leverage) = (market.value(exposure, market.mark).0, self.leverage(market));
+        self.initial_at(market, exposure, market.mark)
+    }
+
+    /// The same at another price than the mark.
+    #[inline(always)]
+    pub fn initial_at(&self, market: &Market, exposure: i64, price: Ticks) -> Atoms {
+        let (value, leverage) = (market.value(exposure, price).0, self.leverage(market));
         match u64::try_from(value) {
             Ok(small) => Atoms(small.div_ceil(leverage.into()).into()),
             Err(_) => Atoms(math::ceil_wide(value, leverage.into())),

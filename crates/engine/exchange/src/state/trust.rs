@@ -259,9 +259,18 @@ impl Common {
 }
 
 impl AccountShard {
-    /// A pool's positions on doubted marks. One halted market must not make every maker's order
-    /// look at all its stakes, nor an outage make every holder's look at all markets.
+    /// A pool's positions on doubted marks.
     pub(crate) fn doubted_positions<'a>(
+        &'a self,
+        pool: Pool,
+        common: &'a Common,
+    ) -> impl Iterator<Item = (StakeId, &'a Market)> {
+        self.doubted_stakes(pool, common).filter(|it| self.position(it.0).lots != 0)
+    }
+
+    /// One halted market must not make every maker's order look at all its stakes, nor an outage make every holder's
+    /// look at all markets.
+    fn doubted_stakes<'a>(
         &'a self,
         pool: Pool,
         common: &'a Common,
@@ -279,11 +288,7 @@ impl AccountShard {
         let found =
             markets.iter().filter_map(move |&(it, _)| Some((it, self.find_stake(account, it)?)));
         (found.chain(stakes.iter().copied()).chain(alone))
-            .filter(move |&(market, id)| {
-                !common.is_trusted(market)
-                    && self.pool_of(id) == pool
-                    && self.position(id).lots != 0
-            })
+            .filter(move |&(market, id)| !common.is_trusted(market) && self.pool_of(id) == pool)
             .map(|(market, id)| (id, common.market_row(market)))
     }
 }
@@ -339,7 +344,25 @@ impl<S: Reads> Shard<'_, S> {
             .sum()
     }
 
-    /// The loss in that. It spares the walk through a pool's positions in a mere outage.
+    /// What a pool's free margin gains at the best of those prices: by its positions, and by less initial margin.
+    pub(crate) fn free_in_doubt(&self, pool: Pool) -> Atoms {
+        if self.common.markets.doubted.is_empty() || !self.common.rules.doubts_initial_margins() {
+            return self.doubt_seen(pool).gain;
+        }
+        let best = |(id, market): (StakeId, &Market)| {
+            let (reach, lots) = (self.stakes.reach(id), self.position(id).lots);
+            let margin = |price| reach.initial_at(market, reach.exposure(), price);
+            let gain = |price| {
+                market.value(lots, price) - market.value(lots, market.mark)
+                    + (margin(market.mark) - margin(price)).max(Atoms::ZERO)
+            };
+            let seen = market.feed.rivals(false).chain([market.risk.last_fresh]);
+            seen.map(gain).fold(Atoms::ZERO, Atoms::max)
+        };
+        self.doubted_stakes(pool, self.common).map(best).sum()
+    }
+
+    /// The loss in [`Self::doubt_seen`]. It spares the walk through a pool's positions in a mere outage.
     pub(crate) fn loss_seen(&self, pool: Pool) -> Atoms {
         if self.common.has_rival_prices() { self.doubt_seen(pool).loss } else { Atoms::ZERO }
     }

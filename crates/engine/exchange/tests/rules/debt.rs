@@ -166,6 +166,8 @@ fn a_deposit_that_is_reversed_out_of_a_sub_account_takes_its_credit_along() {
         desk.step(|exchange, out| {
             exchange.send_transfer(master, amount).unwrap();
             exchange.receive_transfer(sub_account, amount);
+            let credit = exchange.late_credit();
+            exchange.undo_deposit(master, [amount, credit], out);
             exchange.take_back(&[sub_account], amount, TransferReason::DepositReversed, out);
         });
         withdraw_all(&mut desk, 3)

@@ -48,7 +48,10 @@ fn fees_can_be_withdrawn_as_far_as_they_exceed_the_debt() {
     assert_eq!((venue.fees, venue.debt()), (Atoms(180), Atoms(100)));
     assert_eq!(desk.admin(Admin::WithdrawFees(Atoms(81))), "0 CashShort");
     assert_eq!(desk.admin(Admin::WithdrawFees(Atoms(80))), "0 Done");
-    assert_eq!(desk.exchange.venue().fees, Atoms(100));
+    // They have left their share of it.
+    let (venue, share) = (desk.exchange.venue(), desk.exchange.withheld(Some(AccountId::VENUE)));
+    assert_eq!((venue.fees, venue.debt(), share), (Atoms(99), Atoms(99), Atoms(1)));
+    assert_eq!(desk.admin(Admin::WithdrawFees(Atoms(1))), "0 CashShort");
 }
 
 #[test]

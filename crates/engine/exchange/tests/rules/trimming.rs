@@ -97,3 +97,20 @@ fn an_account_with_very_many_orders_is_left_to_the_takers() {
     });
     assert_eq!(left, [0, 1]);
 }
+
+#[test]
+fn a_wrong_price_in_a_halted_market_raises_no_margin_for_which_quotes_or_stops_go() {
+    for has_position in [true, false] {
+        let left = [Rules(7), Rules::NEWEST].map(|rules| {
+            let mut desk = Desk::guarded(rules, &[1_000, 1_000], &[5_600, RICH]);
+            let bid = if has_position { "2 buy 100@1000" } else { "2 buy 1@1" };
+            desk.script(&format!("{bid}\n 1 sell 100@1000 #1\n 1 buy 10@990 m1 #2"));
+            desk.script("1 buy 1@1001 m1 #3 stop=1001");
+            desk.admin(Admin::SetStatus { market: MarketId(0), status: MarketStatus::Halted });
+            desk.script("mark 0 1200\n mark 1 1001\n close");
+            desk.account(1).open_orders
+        });
+        let kept = u32::from(!has_position) + 2;
+        assert!(left[0] < kept && left[1] == kept, "{left:?}");
+    }
+}

@@ -127,7 +127,7 @@ impl Machine {
             self.exchange.take_fees_again(amount, self.slow.fees());
             self.withdrawals.note_taken(amount);
         } else {
-            self.exchange.add_owed(account, amount);
+            self.exchange.owe_withdrawal(account, amount);
         }
     }
 }

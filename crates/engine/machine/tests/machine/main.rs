@@ -41,6 +41,7 @@ mod revocations;
 mod safeguards;
 mod schedules;
 mod sealing;
+mod shares;
 mod shortcuts;
 mod stays;
 mod sub_accounts;

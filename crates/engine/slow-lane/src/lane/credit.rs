@@ -52,7 +52,10 @@ impl SlowLane {
         if due > Atoms::ZERO {
             let is_paid = exchange.debit(sender, due, TransferReason::Gas, out).is_ok();
             self.unpaid.set(customer, (!is_paid).then_some(UnpaidRow(due)));
-            self.row.fees += if is_paid { due } else { Atoms::ZERO };
+            if is_paid {
+                self.row.fees += due;
+                exchange.note_escrow(sender, -due);
+            }
         }
     }
 
@@ -76,6 +79,19 @@ impl SlowLane {
     /// The part of the queue's escrow that nobody has paid in.
     pub(super) fn escrow_on_credit(&self) -> Atoms {
         self.credits.values().map(|row| row.escrow).sum()
+    }
+
+    /// What a block's calls have spent of their escrows does not come back.
+    pub(super) fn note_spent_escrows(&self, exchange: &mut Exchange, output: &BlockOutput) {
+        if !exchange.is_reckoning() {
+            return;
+        }
+        for (queued, payout) in self.plan.calls().iter().zip(output.payouts()) {
+            let credit = self.credits.get(&self.customer(queued.sender, exchange));
+            if credit.is_none_or(|it| it.call != queued.id) {
+                exchange.note_escrow(queued.sender, payout.unused_escrow() - queued.escrow());
+            }
+        }
     }
 
     /// Takes the fees of those among a block's calls that have no escrow, before they leave the queue.

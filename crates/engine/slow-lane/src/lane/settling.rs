@@ -161,6 +161,7 @@ impl SlowLane {
         block.truncate(exchange, count);
         exchange.finish_ladders();
 
+        self.note_spent_escrows(exchange, &block.output);
         self.collect_credits(exchange, &mut block.output);
         self.keep_put_off(count);
         self.pay_out(exchange, block.output.payouts());

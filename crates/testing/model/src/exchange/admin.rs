@@ -190,7 +190,7 @@ impl Exchange {
         let from_fees = amount.min(held.max(0));
         self.fees -= from_fees;
         self.fund.untold -= amount - from_fees;
-        self.net_deposits -= amount;
+        self.let_fees_leave(amount, held - from_fees);
     }
 
     pub fn withdraw_fees(&mut self, amount: i128, gas_fees: i128) -> Result<(), Reject> {
@@ -209,9 +209,10 @@ impl Exchange {
             Reject::CashShort,
         )?;
         self.tell(AccountId::VENUE, Event::Done);
-        self.bring_in(AccountId::VENUE, -stray.min(amount), TransferReason::Withdrawal);
+        let left = stray + self.fees + gas_fees - amount;
+        self.credit(AccountId::VENUE, -stray.min(amount), TransferReason::Withdrawal);
         self.fees -= (amount - stray).max(0);
-        self.net_deposits -= (amount - stray).max(0);
+        self.let_fees_leave(amount, left);
         Ok(())
     }
 

@@ -20,7 +20,7 @@ impl Late {
 }
 
 /// `floor(amount × part / whole)`, where nothing is negative.
-fn part_of(amount: i128, part: i128, whole: i128) -> i128 {
+pub fn part_of(amount: i128, part: i128, whole: i128) -> i128 {
     (BigInt::from(amount) * part / whole.max(1)).try_into().expect("it is a part")
 }
 
@@ -41,7 +41,7 @@ impl Exchange {
     }
 
     /// It is 0 only if withdrawals are free.
-    fn share_max(&self) -> i128 {
+    pub(super) fn share_max(&self) -> i128 {
         let has_rate = self.debt() > 0 || self.higher_rate().is_some();
         if has_rate && self.may_return_shares() { self.shortfall() } else { self.debt() }
     }
@@ -78,26 +78,75 @@ impl Exchange {
     }
 
     pub fn deposit(&mut self, who: AccountId, amount: i128, reason: TransferReason) {
+        self.note_late_money(who, amount);
+        self.bring_in(who, amount, reason);
+    }
+
+    pub(super) fn note_late_money(&mut self, who: AccountId, amount: i128) {
         if self.share_max() > 0 && amount > 0 {
             let (part, whole) = reckoning::capped(self.rate());
             let late = self.fund.late.entry(self.head_of(who)).or_default();
             late.money += amount;
             late.credit += pro_rata(amount, part, whole);
         }
-        self.bring_in(who, amount, reason);
     }
 
-    /// Takes money out of an account and the venue, late money first.
-    pub fn take_out(&mut self, who: AccountId, amount: i128, reason: TransferReason) {
-        let ((part, whole), credit) = (self.rate(), self.usable_credit(who));
-        let (late, head) = (self.late_of(who), self.head_of(who));
-        self.fund.late.retain(|it, _| amount == 0 || *it != head);
-        if amount > 0 && amount <= self.net_deposits {
+    /// For an amount that the venue holds.
+    pub(super) fn share_of(&self, who: AccountId, amount: i128) -> i128 {
+        let (part, whole) = self.rate();
+        (pro_rata(amount, part, whole) - self.usable_credit(who)).clamp(0, self.share_max())
+    }
+
+    /// The most that can leave the venue, if it and its share must come out of `free`.
+    pub(super) fn most_to_leave(&self, who: AccountId, free: i128) -> i128 {
+        let (debt @ 1.., (part, whole)) = (self.share_max(), self.rate()) else { return free };
+        let most = part_of(free + self.usable_credit(who), whole, whole + part).max(free - debt);
+        most.min(free).min(self.net_deposits.max(0))
+    }
+
+    /// Call it before money comes off the net deposits. Late money goes first.
+    pub(super) fn use_late_money(&mut self, payer: AccountId, amount: i128) {
+        let ((part, whole), credit) = (self.rate(), self.usable_credit(payer));
+        let (had, who) = (self.late_of(payer), self.head_of(payer));
+        self.fund.late.remove(&who);
+        if amount <= self.net_deposits {
             let late =
-                Late { money: late.money - amount, credit: credit - part_of(amount, part, whole) };
-            self.fund.late.extend((late.money > 0 && late.credit > 0).then_some((head, late)));
+                Late { money: had.money - amount, credit: credit - part_of(amount, part, whole) };
+            self.fund.late.extend((late.money > 0 && late.credit > 0).then_some((who, late)));
         }
-        self.bring_in(who, -amount, reason);
+    }
+
+    /// Books money that has left an account or the fees, and so the venue. Its share follows it.
+    pub(super) fn let_leave(&mut self, payer: AccountId, amount: i128, share: i128) {
+        let (had, who) = (self.late_of(payer), self.head_of(payer));
+        let ((part, whole), is_in_debt) = (self.rate(), self.share_max() > 0);
+        self.use_late_money(payer, amount);
+        self.net_deposits -= amount;
+        if is_in_debt {
+            self.note_withdrawn(who, amount, had, (part, whole));
+        }
+        self.withhold([who, payer], share);
+    }
+
+    /// Fees leave their share too, as far as any are left.
+    pub(super) fn let_fees_leave(&mut self, amount: i128, left: i128) {
+        if amount > self.net_deposits {
+            return self.net_deposits -= amount;
+        }
+        let share = self.share_of(AccountId::VENUE, amount).min(left.max(0));
+        self.let_leave(AccountId::VENUE, amount, share);
+    }
+
+    /// Moves a customer's share to the fund from one of its accounts, or back if it is negative. The venue's own
+    /// comes from the fees.
+    pub(super) fn withhold(&mut self, [who, payer]: [AccountId; 2], share: i128) {
+        if who == AccountId::VENUE {
+            (self.fees, self.fund.untold) = (self.fees - share, self.fund.untold + share);
+        } else {
+            self.insure(payer, Pool::Cross, -share);
+        }
+        *self.fund.withheld.entry(who).or_default() += share;
+        self.fund.withheld.retain(|_, it| *it > 0);
     }
 
     pub fn check_can_pay(&self, who: AccountId, amount: i128) -> Result<(), Reject> {
@@ -113,20 +162,12 @@ impl Exchange {
         reason: TransferReason,
     ) -> Result<(), Reject> {
         self.check_can_pay(who, amount)?;
-        let (most, late) = (self.share_max(), self.late_of(who));
-        need(most == 0 || amount <= self.net_deposits, Reject::VenueInDebt)?;
-        let ((part, whole), credit) = (self.rate(), self.usable_credit(who));
-        let left = (pro_rata(amount, part, whole) - credit).clamp(0, most);
-        self.check_withdrawable(who, Pool::Cross, amount + left).or(Err(Reject::VenueInDebt))?;
+        need(self.share_max() == 0 || amount <= self.net_deposits, Reject::VenueInDebt)?;
+        let share = self.share_of(who, amount);
+        self.check_withdrawable(who, Pool::Cross, amount + share).or(Err(Reject::VenueInDebt))?;
         self.tell(who, Event::Done);
-        self.take_out(who, amount, reason);
-        if most > 0 {
-            self.note_withdrawn(who, amount, late, (part, whole));
-        }
-        if left > 0 {
-            self.insure(who, Pool::Cross, -left);
-            *self.fund.withheld.entry(who).or_default() += left;
-        }
+        self.credit(who, -amount, reason);
+        self.let_leave(who, amount, share);
         Ok(())
     }
 
@@ -141,9 +182,10 @@ impl Exchange {
             return self.reckon();
         }
         self.fund.reckoning = None;
+        self.fund.unshared.clear();
         for _ in 0..self.budget(RETURNS_MAX) {
-            if let Some((who, amount)) = self.fund.withheld.pop_first() {
-                self.insure(who, Pool::Cross, amount);
+            if let Some((&who, &amount)) = self.fund.withheld.first_key_value() {
+                self.withhold([who; 2], -amount);
                 self.fund.withdrawn.remove(&who);
             } else if self.fund.late.pop_first().is_none() {
                 let Some(who) = self.first_customer_from(AccountId(0)) else { break };
@@ -159,11 +201,7 @@ impl Exchange {
         if self.withdrawals.owed_by(who) > 0 {
             info.withdrawable = Atoms::ZERO;
         }
-        if let debt @ 1.. = self.share_max() {
-            let (all, (part, whole)) = (info.withdrawable.0, self.rate());
-            let most = part_of(all + self.usable_credit(who), whole, whole + part).max(all - debt);
-            info.withdrawable = Atoms(most.min(all).min(self.net_deposits.max(0)));
-        }
+        info.withdrawable = Atoms(self.most_to_leave(who, info.withdrawable.0));
         Some(info)
     }
 }

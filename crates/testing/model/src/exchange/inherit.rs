@@ -129,6 +129,14 @@ impl Exchange {
             b'r' => _ = self.resumed_by.insert(who, value.versioned()),
             b'y' => self.market_mut(market).rate_left_over = value.next::<i64>().into(),
             b't' => self.account_mut(who).tier = value.versioned(),
+            b'u' => {
+                let (withdrawn, used, away) = value.versioned();
+                if (withdrawn, used) != (0, (0, 0)) {
+                    self.fund.withdrawn.insert(who, (withdrawn, debt::Late::inherited(used)));
+                }
+                self.fund.away.extend((away > 0).then_some((who, away)));
+            }
+            b'v' => self.fund.reckoning = Some(reckoning::Reckoning::inherited(value.versioned())),
             b'w' => _ = self.fund.withheld.insert(who, value.next()),
             b'p' => {
                 let scope = (market.0 != u16::MAX).then_some(market);
@@ -187,6 +195,7 @@ impl Exchange {
         if earlier < Rules(7) {
             self.inherit_shares();
         }
+        self.inherit_credits();
         if earlier < Rules(4) {
             self.adopt_default_limits();
             self.fund.old_debt = (-self.fund.untold).max(0);

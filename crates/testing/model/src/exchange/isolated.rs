@@ -136,22 +136,32 @@ impl Exchange {
         most: i128,
         take: impl Fn(&mut Self, AccountId, i128),
     ) -> i128 {
-        let of = |&who: &AccountId| self.pools(who).into_iter().map(move |pool| (who, pool));
-        let (mut pools, mut sum) = (Vec::from_iter(accounts.iter().flat_map(of)), 0);
-        pools.sort_by_key(|it| it.1 != Pool::Cross);
-        for (who, pool) in pools {
+        let mut sum = 0;
+        for (who, pool) in self.pools_in_turn(accounts) {
             let free = self.health(who, pool).withdrawable(self.doubt(who, pool).loss);
             let amount @ 1.. = free.min(most - sum) else { continue };
-            if let Pool::Isolated(id) = pool {
-                self.isolate(who, id, -amount);
-                let stake = self.account_mut(who).wallet.stake_mut(id);
-                (stake.borrowed, stake.absorbed) = ((stake.borrowed - amount).max(0), 0);
-                self.keep_what_is_spare(who, id);
-            }
+            self.move_to_cross(who, pool, amount);
             take(self, who, amount);
             sum += amount;
         }
         sum
+    }
+
+    /// The cross pools come first.
+    pub(super) fn pools_in_turn(&self, accounts: &[AccountId]) -> Vec<(AccountId, Pool)> {
+        let of = |&who: &AccountId| self.pools(who).into_iter().map(move |pool| (who, pool));
+        let mut pools = Vec::from_iter(accounts.iter().flat_map(of));
+        pools.sort_by_key(|it| it.1 != Pool::Cross);
+        pools
+    }
+
+    pub(super) fn move_to_cross(&mut self, who: AccountId, pool: Pool, amount: i128) {
+        if let Pool::Isolated(id) = pool {
+            self.isolate(who, id, -amount);
+            let stake = self.account_mut(who).wallet.stake_mut(id);
+            (stake.borrowed, stake.absorbed) = ((stake.borrowed - amount).max(0), 0);
+            self.keep_what_is_spare(who, id);
+        }
     }
 
     /// Moves collateral from the cross pool, or back if it is negative.

@@ -99,7 +99,11 @@ impl Stake {
     }
 
     pub(super) fn initial(&self, market: &Market) -> i128 {
-        ceil(market.value(self.exposure(), market.mark), self.leverage_in(market).into())
+        self.initial_at(market, market.mark)
+    }
+
+    pub(super) fn initial_at(&self, market: &Market, price: Ticks) -> i128 {
+        ceil(market.value(self.exposure(), price), self.leverage_in(market).into())
     }
 
     pub(super) fn unrealised(&self, market: &Market) -> i128 {

@@ -299,7 +299,7 @@ impl Exchange {
     }
 
     fn can_afford_at_best(&self, party: Party, deal: Deal) -> bool {
-        self.can_afford_in(party, deal, |pool| -self.seen_doubt(party.who, pool).gain)
+        self.can_afford_in(party, deal, |pool| -self.free_in_doubt(party.who, pool))
     }
 
     /// Whether a party can afford a deal with this loss in doubt for each of its pools.

@@ -22,6 +22,7 @@ mod matching;
 mod orders;
 mod profiles;
 mod reckoning;
+mod taking_back;
 mod tiers;
 mod triggers;
 mod trimming;
@@ -442,9 +443,9 @@ impl Exchange {
             if amount < 0 {
                 self.check_status(who, AccountStatus::NoWithdrawals)?;
                 self.check_withdrawable(who, Pool::Cross, self.withdrawals.owed_by(who) - amount)?;
-                if let TransferReason::Program(_) = reason {
-                    self.note_away(who, -amount);
-                }
+            }
+            if amount < 0 || reason == TransferReason::Gas {
+                self.note_away(who, -amount);
             }
             self.transfer(who, Pool::Cross, amount, reason);
         }

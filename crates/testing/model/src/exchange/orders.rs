@@ -469,7 +469,7 @@ impl Exchange {
                 Err(_) if could_take(0) => {
                     need(could_take(self.doubt(new.owner, Pool::Cross).loss), Reject::StalePrice)
                 }
-                Err(_) if free + self.seen_doubt(new.owner, wallet.pool_of(market)).gain >= 0 => {
+                Err(_) if free + self.free_in_doubt(new.owner, wallet.pool_of(market)) >= 0 => {
                     Err(Reject::StalePrice)
                 }
                 _ => margin,

@@ -16,6 +16,13 @@ pub struct Reckoning {
     proven_for: i128,
 }
 
+impl Reckoning {
+    pub fn inherited(row: (Rate, AccountId, [i128; 2], Rate, i128)) -> Self {
+        let (trial, next, _sums, proven, proven_for) = row;
+        Self { trial, next, proven, proven_for }
+    }
+}
+
 const FIRST: Reckoning =
     Reckoning { trial: (0, 1), next: AccountId(0), proven: (0, 1), proven_for: 0 };
 
@@ -23,7 +30,7 @@ pub fn capped((part, whole): Rate) -> Rate {
     if part / RATE_MAX >= whole { (RATE_MAX, 1) } else { (part, whole) }
 }
 
-fn at((part, whole): Rate, amount: i128) -> i128 {
+pub fn at((part, whole): Rate, amount: i128) -> i128 {
     pro_rata(amount, part, whole)
 }
 
@@ -48,13 +55,18 @@ impl Exchange {
         }
     }
 
-    /// Notes a payment to an account or a program. One from an account is negative.
+    /// Notes a payment to an account, a program or an escrow. One from an account or an escrow is negative.
     pub fn note_away(&mut self, who: AccountId, amount: i128) {
         if self.late_of(who).money > 0 {
             let away = self.fund.away.entry(self.head_of(who)).or_default();
             *away = (*away + amount).max(0);
             self.fund.away.retain(|_, it| *it > 0);
         }
+    }
+
+    pub(super) fn reckon_anew(&mut self) {
+        let anew = |it| Reckoning { next: AccountId(0), proven_for: 0, ..it };
+        self.fund.reckoning = self.fund.reckoning.map(anew);
     }
 
     fn customers(&self) -> impl Iterator<Item = AccountId> {
@@ -87,9 +99,7 @@ impl Exchange {
             let excess = withheld - self.part_of_debt(who, round.proven);
             let is_worth_it = excess >= MILLION.min(withheld / 1_000).max(1);
             if is_worth_it && self.shortfall() <= round.proven_for {
-                self.insure(who, Pool::Cross, excess);
-                self.fund.withheld.insert(who, withheld - excess);
-                self.fund.withheld.retain(|_, it| *it > 0);
+                self.withhold([who; 2], -excess);
             }
             round.next = AccountId(who.0 + 1);
         }
@@ -97,12 +107,16 @@ impl Exchange {
         self.fund.reckoning = Some(if has_ended { self.after(round) } else { round });
     }
 
-    fn cut_late_money(&mut self, who: AccountId) {
+    pub(super) fn not_lost(&self, who: AccountId) -> i128 {
         let accounts =
             self.with_sub_accounts(who).into_iter().filter_map(|it| self.account_info(it));
         let held: i128 =
             accounts.map(|it| it.total_collateral().max(it.total_equity()).0.max(0)).sum();
-        let (late, money) = (self.late_of(who), held + self.fund.away.get(&who).unwrap_or(&0));
+        held + self.fund.away.get(&who).unwrap_or(&0)
+    }
+
+    fn cut_late_money(&mut self, who: AccountId) {
+        let (late, money) = (self.late_of(who), self.not_lost(who));
         if money < late.money {
             self.fund
                 .late

@@ -19,7 +19,7 @@ impl Exchange {
             if self.fund.spent.trimming >= self.budget(BLOCK_LOOKS) {
                 return;
             }
-            let best = self.seen_doubt(who, Pool::Cross).gain;
+            let best = self.free_in_doubt(who, Pool::Cross);
             let lack = -(self.health(who, Pool::Cross).free() + best);
             if lack <= 0 || self.account(who).orders.len() > ORDERS_MAX {
                 continue;

@@ -251,6 +251,19 @@ impl Exchange {
         doubt
     }
 
+    /// What a pool's free margin gains at the best prices seen: by its positions, and by less initial margin.
+    pub(super) fn free_in_doubt(&self, who: AccountId, pool: Pool) -> i128 {
+        let wallet = &self.account(who).wallet;
+        let best = |(&id, stake): (&MarketId, &margin::Stake)| {
+            let market = self.market(id);
+            let saved = |price| (stake.initial(market) - stake.initial_at(market, price)).max(0);
+            let seen = market.oracle.jumps.iter().map(|jump| jump.price).chain([market.last_fresh]);
+            seen.map(|price| market.overpaid(stake.lots, price) + saved(price)).fold(0, i128::max)
+        };
+        let stakes = wallet.stakes.iter();
+        stakes.filter(|it| !self.is_trusted(*it.0) && wallet.pool_of(*it.0) == pool).map(best).sum()
+    }
+
     pub(super) fn lowest_seen(&self, id: MarketId) -> Ticks {
         let market = self.market(id);
         let waiting = market.oracle.jumps.iter().map(|jump| jump.price);

@@ -1,7 +1,7 @@
 //! Histories in which a venue's debt rises and falls while money comes and goes.
 
 use crate::limits::{order, venue};
-use crate::script::{ORACLE, Step, Writer};
+use crate::script::{OPERATOR, ORACLE, Step, Writer};
 use crate::waterfall::place_in;
 use kestrel_types::*;
 use rand::{Rng, SeedableRng};
@@ -26,15 +26,43 @@ fn make_debt(log: &mut Writer, [falls, jumps]: [u16; 2]) {
     }
 }
 
+impl Writer {
+    fn operate(&mut self, reference: Reference, funds: Funds) {
+        self.send(AccountId::VENUE, OPERATOR, vec![Op::Move(Movement { reference, funds }.into())]);
+    }
+}
+
+/// One account pays more in fees than the debt will come to.
+fn earn_fees(log: &mut Writer) {
+    let (payer, market) = (log.model.next_account(), MarketId(5));
+    log.open_account(10 * DEPOSIT);
+    let terms = SomeTerms { taker_fee: Some(Ppm(100_000)), ..<_>::default() };
+    log.admin(Admin::Amend(Amendment::Terms { market, terms }));
+    for side in [Side::Buy, Side::Sell].repeat(3) {
+        log.ops(1, [place_in(market.0, order(0, side.opposite(), 1_000, 500))]);
+        log.ops(payer.0, [place_in(market.0, order(0, side, 1_000, 500))]);
+    }
+}
+
 fn step(log: &mut Writer, random: &mut ChaCha8Rng, number: u32) {
     let [who, other] = [(); 2].map(|()| AccountId(random.random_range(2..=CUSTOMERS)));
     let amount = Atoms(random.random_range(1..DEPOSIT / 2));
     let reference = format!("step-{number}").parse().unwrap();
-    match random.random_range(0..12) {
-        0 | 1 => log.admin(Admin::Deposit {
-            account: who,
-            amount: Atoms(amount.0 << random.random_range(0..6)),
-        }),
+    match random.random_range(0..17) {
+        0 | 1 => {
+            let amount = Atoms(amount.0 << random.random_range(0..6));
+            log.operate(reference, Funds::Deposit { account: who, amount })
+        }
+        12 | 13 => {
+            let deposit = format!("step-{}", random.random_range(0..number)).parse().unwrap();
+            log.operate(reference, Funds::ReverseDeposit(deposit))
+        }
+        14 => log.operate(reference, Funds::WithdrawFees(Atoms(amount.0 / 10))),
+        15 => {
+            let bytes = random.random_range(0..2) * amount.0 as u64 / 3;
+            log.ops(who.0, [Op::ReserveMemory { deployer: who, bytes }])
+        }
+        16 => log.ops(who.0, [Op::Call(kestrel_examples::probe::deploy(&[]).into())]),
         2 => log.admin(Admin::FundInsurance(Atoms(amount.0 / 3))),
         3..6 => log.ops(who.0, [Op::Withdraw(amount.into())]),
         6 => log.ops(
@@ -58,17 +86,24 @@ fn step(log: &mut Writer, random: &mut ChaCha8Rng, number: u32) {
 fn shares_come_back_as_the_debt_changes() {
     let history = |seed: u64| {
         let (mut log, mut random) = (venue(0), ChaCha8Rng::seed_from_u64(seed));
-        log.list_up_to(5);
+        log.list_up_to(6);
         (0..CUSTOMERS).for_each(|_| log.open_account(DEPOSIT));
+        for number in 0..CUSTOMERS {
+            let deposit = Funds::Deposit { account: AccountId(number + 1), amount: Atoms(DEPOSIT) };
+            log.operate(format!("step-{number}").parse().unwrap(), deposit);
+        }
+        if seed.is_multiple_of(2) {
+            earn_fees(&mut log);
+        }
         make_debt(&mut log, [1, 2]);
         let [new_debt_at, activation_at] = [(); 2].map(|()| random.random_range(10..120));
-        for number in 0..160 {
+        for number in CUSTOMERS..220 {
             step(&mut log, &mut random, number);
             if number == new_debt_at {
                 make_debt(&mut log, [3, 4]);
             }
             if number == activation_at && seed.is_multiple_of(3) {
-                log.steps.push(Step::Activate(Rules(6)));
+                log.steps.push(Step::Activate(Rules(6 + seed as u32 / 3 % 2)));
             }
         }
         log.steps.insert(0, Step::ShrinkBudgets(random.random_range(2..12)));

@@ -1,0 +1,43 @@
+# One reckoning for every flow of money
+
+## The problem
+
+Only customers' withdrawals and deposits took part in [sharing the venue's debt](sharing-debt.md). Fees, reversals and escrows [moved it between customers](bugs/flows-moved-the-venues-debt.md): by 20,779 of 363,636 in the worst run.
+
+## Fees
+
+| Option | Why not |
+|---|---|
+| Leave fees out of the rate's base | Customers would bear more from the first block. Every fill would move the rate, and the exchange does not know the fees for gas |
+| Refuse fees during a debt | One atom of debt would lock all fees in |
+| Pay the debt from the fees when any leave | It would spend the operator's money for good on a loss that the next mark may undo |
+| **The venue's account is one more customer** | Chosen. The fees that must stay always cover the share |
+
+## Reversals
+
+The aim is a result as if the deposit had never come.
+
+| Option | Result |
+|---|---|
+| Take the spent credit back at once, as a debt | Reasoned. A newcomer with no older money would owe 440 for a deposit of 400 |
+| Collect everything as a withdrawal | Reasoned. Money that was never there would leave a share, so its customer would get less than an equal one |
+| Tell late deposits by their block, and use the customer's average credit | Reasoned. It is wrong once the rate has moved between two deposits. It serves for a debt that began under rules 7 |
+| **Note each late deposit's credit, and undo the withdrawals that it paid for** | Chosen. Those are owed again, and leave their share when they are collected |
+
+## What failed
+
+A search mixes deposits, reversals, requests, voids, fees, covers, memory, calls and closings. Then everybody settles up, and must be within 3.00 of its due, which is about 990,000.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A reversed deposit that could not be taken at once counted as older money | Customers differed by 17 | It stays late money, at the rate without it, until it is taken |
+| Reversing an older deposit raised the rate for late money too | A customer with late money was 1,005 short | Every credit rises with the rate |
+| A credit was taken back whole, although a cover had already cut it | A customer was 73 short | At most what it is worth at the present rate |
+
+A reversal can also raise the exact rate while the shortfall stays, so it voids the last proof of a rate. After these, none of 2,000 seeds failed.
+
+## What it costs
+
+Each deposit with a reference that comes during a debt has a row until the debt ends. Reversing an older deposit looks at every customer with late money. Neither is on an order's path.
+
+Whoever has left before an older deposit is reversed keeps the lower rate, as with any later rise. What a customer never pays of a reversal is missing for the last to leave.
