@@ -97,6 +97,11 @@ impl Machine {
         Ok((span.last > span.after).then_some(UpdateSeq(span.after + 1)))
     }
 
+    /// Whose part of a shared budget an account uses, if it exists.
+    pub fn customer_of(&self, account: AccountId) -> Option<AccountId> {
+        Some(self.exchange.controls().customer_of(self.known(account).ok()?))
+    }
+
     /// The latest time from which the venue has stepped back, or zero.
     pub fn stepped_back_from(&self) -> Millis {
         self.exchange.stepped_back_from()

@@ -184,6 +184,7 @@ pub fn open(
         librarian::Librarian::new(archive.reader(), config.records.is_some())
             .with_candles(config.keeps_candles)
             .into(),
+        librarian::Researcher::new(archive.reader()).into(),
         archivist::Archivist::new(&config, &board, (disk.clone(), log_reader), archive)?.into(),
         checkpointer.into(),
         monitor::Monitor::new(&config, &board, disk, relief, now).into(),

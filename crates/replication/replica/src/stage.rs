@@ -180,6 +180,8 @@ stages! {
     Archivist(ToArchivist),
     /// Answers queries from the archive.
     Librarian(ToLibrarian),
+    /// Answers those of them that take long.
+    Researcher(Research),
     /// Makes and stores the files of the permanent records.
     Recorder(ToRecorder),
     /// Fetches those that peers have.

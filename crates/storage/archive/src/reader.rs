@@ -290,6 +290,9 @@ fn worse(one: Option<QueryError>, other: &Option<QueryError>) -> Option<QueryErr
 
 pub(crate) fn answer<T>(found: Found<T>) -> Result<T, QueryError> {
     found.unwrap_or_else(|error| {
+        if error.kind() == LATE {
+            return Err(QueryError::Busy);
+        }
         // Otherwise the segment was dropped or rebuilt during the read.
         if error.kind() != io::ErrorKind::NotFound {
             tracing::error!(%error, "cannot read the archive");
@@ -297,6 +300,9 @@ pub(crate) fn answer<T>(found: Found<T>) -> Result<T, QueryError> {
         Err(QueryError::Unavailable)
     })
 }
+
+/// Ends a look-up that has used up its time. No read of a file gives it.
+pub(crate) const LATE: io::ErrorKind = io::ErrorKind::WouldBlock;
 
 fn decode_item(stream: Stream, raw: &[u8]) -> Result<StreamItem, codec::Malformed> {
     Ok(match stream {

@@ -200,7 +200,9 @@ impl Queries {
             }
             query => return machine.query(&query).map(Some),
         };
-        world.send(Lookup { caller, head: machine.head(), wanted });
+        let customer =
+            wanted.account().and_then(|it| machine.customer_of(it)).unwrap_or(AccountId::VENUE);
+        world.send(Lookup { caller, customer, head: machine.head(), wanted });
         Ok(None)
     }
 }

@@ -2,7 +2,7 @@
 
 mod stories;
 
-use crate::reader::{ArchiveReader, Found, answer};
+use crate::reader::{ArchiveReader, Found, LATE, answer};
 use crate::scan::{Key, Scan, Step, in_order, updates_in};
 use crate::segment::{Pages, Segment};
 use kestrel_types::*;
@@ -20,6 +20,7 @@ pub struct Past<'a> {
     /// The latest time from which the venue has stepped back.
     furthest: Millis,
     rules: Rules,
+    is_late: &'a dyn Fn() -> bool,
 }
 
 /// A page that may have what is looked for.
@@ -54,7 +55,14 @@ impl ArchiveReader {
         }
         scan.stops.drain(..start);
         let (furthest, rules) = (Millis::ZERO, Rules::FIRST);
-        Past { account, head, first_update, scan, before, furthest, rules }
+        Past { account, head, first_update, scan, before, furthest, rules, is_late: &|| false }
+    }
+}
+
+impl<'a> Past<'a> {
+    /// Makes a look-up fail with [`QueryError::Busy`] once it is late. That is asked at each small step.
+    pub fn until(self, is_late: &'a dyn Fn() -> bool) -> Self {
+        Self { is_late, ..self }
     }
 }
 
@@ -173,8 +181,13 @@ impl Past<'_> {
         Ok(events)
     }
 
+    fn check_time(&self) -> io::Result<()> {
+        if (self.is_late)() { Err(LATE.into()) } else { Ok(()) }
+    }
+
     /// The account's events in one page, in order.
     fn events(&self, pages: &Pages, offset: u64) -> io::Result<Vec<Happening>> {
+        self.check_time()?;
         let (head, updates) = updates_in(pages, offset, self.account)?;
         let updates = updates.into_iter().filter(|_| head.id <= self.head);
         Ok(updates.flat_map(|update| Happening::all_of(head, update)).collect())

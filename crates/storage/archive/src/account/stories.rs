@@ -62,7 +62,12 @@ impl Search {
         !self.is_done() && (!self.has(part) || (part == Part::Used && self.has(Part::Replaced)))
     }
 
-    /// Takes an event with its id. They come newest first.
+    /// Whether an event is too late to be of this order.
+    fn is_before(&self, it: &Happening) -> bool {
+        it.head.id > self.as_of || self.ended.is_some_and(|end| (it.update, it.place) > end)
+    }
+
+    /// Takes an event with its id that is not too late. They come newest first.
     fn offer(&mut self, Happening { head, update, place, event }: &Happening) {
         if let Event::FilledSoFar(it) = event {
             self.telling = it.lots;
@@ -70,8 +75,7 @@ impl Search {
         }
         let part = Part::of(event);
         let told = (part == Part::Replaced).then(|| std::mem::take(&mut self.telling));
-        let is_later = head.id > self.as_of || self.ended.is_some_and(|it| (*update, *place) > it);
-        if is_later || !self.wants(part) {
+        if !self.wants(part) {
             return;
         }
         if let Some(end) = self.rejection.take_if(|_| matches!(event, Event::Placed { .. })) {
@@ -118,6 +122,31 @@ impl Search {
             Some(OrderStory { stated: replaced.or(story.stated), ..story })
         };
         self.found.iter().rev().fold(self.live, step).or(self.refused)
+    }
+}
+
+/// The searches for one id, by their places in a list. A maker may use an id thousands of times, so an event goes only
+/// to those that have begun and are not done.
+#[derive(Default)]
+struct Seekers {
+    /// The one that begins first, which is the newest, is last.
+    waiting: Vec<usize>,
+    active: Vec<usize>,
+}
+
+impl Seekers {
+    fn want(&self, part: Part, searches: &[Search]) -> bool {
+        !self.waiting.is_empty() || self.active.iter().any(|at| searches[*at].wants(part))
+    }
+
+    fn offer(&mut self, it: &Happening, searches: &mut [Search]) {
+        while let Some(at) = self.waiting.pop_if(|at| !searches[*at].is_before(it)) {
+            self.active.push(at);
+        }
+        self.active.retain(|&at| {
+            searches[at].offer(it);
+            !searches[at].is_done()
+        });
     }
 }
 
@@ -205,26 +234,28 @@ impl Past<'_> {
     }
 
     fn search(&self, searches: &mut [Search]) -> io::Result<()> {
-        let mut by_id = FxHashMap::<ClientOrderId, Vec<usize>>::default();
-        let mut by_name = FxHashMap::<u32, Vec<(usize, Part)>>::default();
-        for (at, search) in searches.iter().enumerate() {
-            by_id.entry(search.id).or_default().push(at);
-            for part in Part::ALL {
-                let name = topics::order_name(self.account, search.id, part);
-                by_name.entry(name).or_default().push((at, part));
-            }
+        let mut open = Vec::from_iter(0..searches.len());
+        open.sort_by_key(|&at| (searches[at].as_of, searches[at].ended));
+        let mut by_id = FxHashMap::<ClientOrderId, Seekers>::default();
+        for &at in &open {
+            by_id.entry(searches[at].id).or_default().waiting.push(at);
+        }
+        let mut by_name = FxHashMap::<u32, Vec<(ClientOrderId, Part)>>::default();
+        for (&id, part) in by_id.keys().flat_map(|id| Part::ALL.map(|part| (id, part))) {
+            by_name.entry(topics::order_name(self.account, id, part)).or_default().push((id, part));
         }
         let key = Key::Orders(self.account, &|name| by_name.contains_key(&name));
-        let mut open = Vec::from_iter(0..searches.len());
         for Stop { segment, .. } in self.scan.stops.iter().rev() {
+            self.check_time()?;
             open.retain(|at| !searches[*at].is_done());
             if !open.iter().any(|at| searches[*at].as_of >= segment.first) {
                 continue;
             }
             let Some(trail) = self.scan.trail(segment, key)? else { continue };
             for leads in trail.leads.chunk_by(|one, other| one.offset == other.offset).rev() {
+                self.check_time()?;
                 let mut wishes = leads.iter().flat_map(|lead| &by_name[&lead.name]);
-                if !wishes.any(|&(at, part)| searches[at].wants(part)) {
+                if !wishes.any(|(id, part)| by_id[id].want(*part, searches)) {
                     continue;
                 }
                 for it in self.events(&trail.pages, leads[0].offset)?.iter().rev() {
@@ -232,8 +263,11 @@ impl Past<'_> {
                         Event::FilledSoFar(it) => it.removed.is_none().then_some(it.client_id),
                         event => OrderStep::of(event).map(|step| step.id),
                     };
-                    let seekers = id.and_then(|id| by_id.get(&id));
-                    seekers.into_iter().flatten().for_each(|at| searches[*at].offer(it));
+                    let Some(seekers) = id.and_then(|id| by_id.get_mut(&id)) else { continue };
+                    seekers.offer(it, searches);
+                    if seekers.active.len() > 1 {
+                        self.check_time()?;
+                    }
                 }
             }
         }

@@ -221,6 +221,37 @@ fn each_story_is_what_a_replay_gives() {
 }
 
 #[test]
+fn the_stories_of_one_id_at_many_blocks_are_told_in_one_pass_which_ends_once_it_is_late() {
+    let (account, id, mut run) = (ACCOUNTS[0], ClientOrderId(7), Run::default());
+    let (mut random, mut names, mut stories) = (ChaCha8Rng::seed_from_u64(1), vec![], vec![]);
+    let mut numbers = (1..).map(UpdateSeq);
+    for block in std::iter::successors(Some(BlockId::FIRST), |id| Some(id.next())).take(100) {
+        let head = BlockHead { id: block, time: Millis(100 * block.number.0), count: 0 };
+        let orders = std::iter::repeat_with(|| next_event(&mut random, id, None));
+        let placed =
+            Vec::from_iter(orders.filter(|it| matches!(it, Event::Placed { .. })).take(50));
+        names.push((id, block));
+        stories.push(OrderStory::after(None, head, &placed[49]));
+        let update = |(event, seq)| Update {
+            head: UpdateHead { account, seq, answer: None },
+            events: [event].into(),
+        };
+        let updates = Vec::from_iter(placed.into_iter().zip(&mut numbers).map(update));
+        let (updates, close) = (updates.iter().collect(), Some(head));
+        run.blocks.push(vec![Chunk { block, updates, close, ..Chunk::default() }]);
+    }
+    let (reader, steps) = (run.archive(u64::MAX).reader(), std::cell::Cell::new(0));
+    let within = |most: u32| {
+        let is_late = || steps.replace(steps.get() + 1) >= most;
+        steps.set(0);
+        let past = reader.past(account, FIRST, run.head()).until(&is_late);
+        past.stories(&Orders::AsOf(names.clone()), &[]).map(|it| it.orders)
+    };
+    assert_eq!(within(500), Ok(stories));
+    assert_eq!((within(20), steps.get()), (Err(QueryError::Busy), 21));
+}
+
+#[test]
 fn what_has_aged_out_is_never_passed_over_in_silence() {
     let run = run(3, false);
     let readers = [150_000, 250_000].map(|bytes| run.archive(bytes).reader());

@@ -1,10 +1,23 @@
 //! Answers queries from the archive, each once the archive has the block that it is exact for.
+//!
+//! Customers take turns by the time that they have used. A look-up that is not over within [`SLICE`] starts again on the
+//! researcher's thread, so that it holds up only other long ones.
+
+mod researcher;
+#[cfg(test)]
+mod tests;
+mod turns;
+mod wanted;
+
+pub(crate) use researcher::{Research, Researcher};
+pub(crate) use wanted::{RecordsReply, Wanted};
 
 use crate::recorder::{READERS, ToCharter, ToRecordsReader};
 use crate::{Result, stage::*};
 use kestrel_archive::ArchiveReader;
 use kestrel_types::{node_wire::QUERY_TIMEOUT_MS, *};
-use std::{collections::VecDeque, time::Duration};
+use std::{cell::Cell, collections::VecDeque, time::Duration};
+use turns::Turns;
 
 const WAITING_MAX: usize = 50_000;
 /// Under overload every lookup waits this long, so its reply must still be in time after it.
@@ -15,6 +28,7 @@ const RUSH_LASTS: Duration = Duration::from_secs(3);
 const FOR_RECORDS_MAX: usize = 1_024;
 /// The longest takes a few milliseconds, so all are answered while they are still awaited.
 const FOR_CHARTER_MAX: usize = 256;
+const SLICE: Duration = Duration::from_millis(25);
 const POLL: Duration = Duration::from_millis(1);
 
 pub(crate) enum ToLibrarian {
@@ -33,46 +47,11 @@ impl From<Lookup> for Input {
 
 pub(crate) struct Lookup {
     pub caller: Caller,
+    /// Whose past it reads. Public data counts as the venue's.
+    pub customer: AccountId,
     pub head: BlockHead,
     pub wanted: Wanted,
 }
-
-pub(crate) enum Wanted {
-    /// `end` is the stream's last number as of the lookup's head.
-    History {
-        stream: Stream,
-        after: u64,
-        limit: u32,
-        end: u64,
-    },
-    Sweep(Sweep),
-    Receipts(BlockId),
-    Receipt(CallId),
-    BlockTime(BlockId),
-    FirstAnswer(NotRun),
-    /// `first` is the account's first update, and `furthest` the latest time from which the venue
-    /// has stepped back.
-    Activity {
-        account: AccountId,
-        first: Option<UpdateSeq>,
-        furthest: Millis,
-        wanted: Activity,
-    },
-    /// `live` is what the state has of `orders`.
-    Stories {
-        account: AccountId,
-        first: Option<UpdateSeq>,
-        furthest: Millis,
-        rules: Rules,
-        orders: Orders,
-        live: Vec<OrderInfo>,
-    },
-    Records(Box<RecordsScan>, RecordsReply),
-    Chart(ChartQuery),
-}
-
-/// Makes the reply that was asked for from a page and its keys.
-pub(crate) type RecordsReply = fn(RecordsPage, Vec<Option<KeyId>>) -> Reply;
 
 pub(crate) struct Librarian {
     archive: ArchiveReader,
@@ -84,7 +63,9 @@ pub(crate) struct Librarian {
     for_records: VecDeque<(Duration, Caller, BlockHead, Box<RecordsScan>, RecordsReply)>,
     /// A reader that keeps pages, and until when.
     rush: Option<(ArchiveReader, Duration)>,
+    /// Those whose block the archive may still lack.
     waiting: VecDeque<(Duration, Lookup)>,
+    ready: Turns<(Duration, Lookup)>,
     /// Each serves a crowd, so they go first: once the others have had as long as the last one took.
     sweeps: VecDeque<(Duration, Lookup)>,
     sweep_at: Duration,
@@ -101,6 +82,7 @@ impl Librarian {
             for_records,
             rush: None,
             waiting: VecDeque::new(),
+            ready: Turns::default(),
             sweeps: VecDeque::new(),
             sweep_at: Duration::ZERO,
         }
@@ -128,38 +110,6 @@ impl Librarian {
             );
         }
     }
-
-    fn look_up(&self, wanted: Wanted, head: BlockId) -> std::result::Result<Reply, QueryError> {
-        let archive = self.rush.as_ref().map_or(&self.archive, |(reader, _)| reader);
-        let past = |account, first, furthest| {
-            archive.past(account, first, head).stepped_back_from(furthest)
-        };
-        match wanted {
-            Wanted::History { stream, after, limit, end } => {
-                archive.history(stream, after, limit, end).map(Reply::History)
-            }
-            Wanted::Sweep(sweep) => archive.sweep(&sweep).map(Reply::Sweep),
-            Wanted::Receipts(block) | Wanted::BlockTime(block) if block > head => {
-                Err(QueryError::BeyondEnd)
-            }
-            Wanted::BlockTime(block) => archive.block_time(block).map(Reply::BlockTime),
-            Wanted::Receipts(block) => archive.last_receipts(block).map(Reply::Receipts),
-            Wanted::Receipt(call) => {
-                archive.receipt(call, head).map(|it| Reply::Receipts(Vec::from_iter(it)))
-            }
-            Wanted::FirstAnswer(request) => archive.first_answer(request).map(Reply::FirstAnswer),
-            Wanted::Activity { account, first, furthest, wanted } => {
-                past(account, first, furthest).activity(wanted).map(Reply::Activity)
-            }
-            Wanted::Stories { account, first, furthest, rules, orders, live } => {
-                past(account, first, furthest)
-                    .under(rules)
-                    .stories(&orders, &live)
-                    .map(Reply::Stories)
-            }
-            Wanted::Records(..) | Wanted::Chart(_) => Err(QueryError::Unavailable),
-        }
-    }
 }
 
 impl Logic for Librarian {
@@ -170,7 +120,7 @@ impl Logic for Librarian {
             ToLibrarian::Lookup(lookup) => {
                 let is_sweep = matches!(lookup.wanted, Wanted::Sweep(_));
                 match if is_sweep { &mut self.sweeps } else { &mut self.waiting } {
-                    queue if queue.len() < WAITING_MAX => {
+                    queue if queue.len() + self.ready.len() < WAITING_MAX => {
                         queue.push_back((world.elapsed() + PATIENCE, *lookup));
                     }
                     _ => lookup.caller.reply(world, Err(QueryError::Busy)),
@@ -185,16 +135,18 @@ impl Logic for Librarian {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         self.hand_to_readers(world);
         let (now, next) = (world.elapsed(), self.archive.next().unwrap_or(BlockId::FIRST));
-        if self.waiting.len() >= RUSH {
+        if self.waiting.len() + self.ready.len() >= RUSH {
             let (_, until) = self.rush.get_or_insert_with(|| (self.archive.keeping_pages(), now));
             *until = now + RUSH_LASTS;
         }
         self.rush.take_if(|(_, until)| now >= *until);
-        let mut queues = [&mut self.waiting, &mut self.sweeps];
-        queues.rotate_left(usize::from(now >= self.sweep_at));
         let is_due = |(deadline, it): &mut (_, Lookup)| it.head.id < next || now > *deadline;
-        let due = queues.into_iter().find_map(|queue| queue.pop_front_if(is_due));
-        let Some((deadline, Lookup { caller, head, wanted })) = due else {
+        while let Some(due) = self.waiting.pop_front_if(is_due) {
+            self.ready.push(due.1.customer, due);
+        }
+        let sweeps_first = now >= self.sweep_at || self.ready.len() == 0;
+        let sweep = sweeps_first.then(|| self.sweeps.pop_front_if(is_due)).flatten();
+        let Some((deadline, lookup)) = sweep.or_else(|| self.ready.pop()) else {
             let rush_ends = self.rush.as_ref().map(|(_, until)| *until);
             return Ok(self
                 .waiting
@@ -202,6 +154,13 @@ impl Logic for Librarian {
                 .or(self.sweeps.front())
                 .map(|_| now + POLL)
                 .or(rush_ends));
+        };
+        let Lookup { caller, customer, head, wanted } = lookup;
+        let archive = self.rush.as_ref().map_or(&self.archive, |(reader, _)| reader);
+        let was_late = Cell::new(false);
+        let is_late = || {
+            was_late.set(world.elapsed() > now + SLICE);
+            was_late.get()
         };
         let reply = match wanted {
             _ if now > deadline => Err(QueryError::Busy),
@@ -218,73 +177,23 @@ impl Logic for Librarian {
                 world.send(ToCharter::Query(caller, head, query));
                 return Ok(AGAIN);
             }
-            wanted @ Wanted::Sweep(_) => {
-                let reply = self.look_up(wanted, head.id);
+            Wanted::Sweep(_) => {
+                let reply = wanted.look_up(archive, head.id, &is_late);
                 self.sweep_at = world.elapsed() + world.elapsed().saturating_sub(now);
                 reply
             }
-            wanted => self.look_up(wanted, head.id),
+            wanted => {
+                let reply = wanted.look_up(archive, head.id, &is_late);
+                self.ready.charge(customer, world.elapsed().saturating_sub(now));
+                if was_late.get() {
+                    let lookup = Box::new(Lookup { caller, customer, head, wanted });
+                    world.send(Research { deadline: deadline + PATIENCE, lookup });
+                    return Ok(AGAIN);
+                }
+                reply
+            }
         };
         caller.reply(world, reply.map(|reply| (head, reply)));
         Ok(AGAIN)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Now, PeerMessage};
-    use kestrel_archive::Archive;
-    use kestrel_disk::SimDisk;
-    use kestrel_types::node_wire::FromReplica;
-    use std::sync::Arc;
-
-    /// A lookup's id is when it was asked, and each that is served takes 10 ms.
-    #[derive(Default)]
-    struct Gateway {
-        now_ms: u64,
-        waits_ms: Vec<u64>,
-    }
-
-    impl World for Gateway {
-        fn now(&self) -> Now {
-            Now { elapsed: Duration::from_millis(self.now_ms), wall: Millis(0) }
-        }
-        fn to_link(&mut self, _: LinkId, message: FromReplica) {
-            if let FromReplica::Reply { id, result: Ok(_) } = message {
-                self.now_ms += 10;
-                self.waits_ms.push(self.now_ms - id);
-            }
-        }
-        fn post(&mut self, _: Input) {}
-        fn to_peer(&mut self, _: NodeId, _: PeerMessage) {}
-        fn to_all_links(&mut self, _: FromReplica) {}
-    }
-
-    #[test]
-    fn an_overloaded_librarian_serves_only_lookups_that_are_still_awaited() {
-        let head = BlockHead { id: BlockId::FIRST, ..BlockHead::default() };
-        let mut archive = Archive::open(Arc::new(SimDisk::new(0)), 1 << 20).unwrap();
-        archive.append(&[Chunk { block: head.id, close: Some(head), ..Chunk::default() }]).unwrap();
-        let (mut librarian, mut gateway) =
-            (Librarian::new(archive.reader(), false), Gateway::default());
-        while gateway.now_ms < 5 * QUERY_TIMEOUT_MS {
-            for _ in 0..3 {
-                let caller = Caller { link: LinkId(0), id: gateway.now_ms };
-                let stream = Stream::Account(AccountId(1));
-                let wanted = Wanted::History { stream, after: 0, limit: 1, end: 0 };
-                librarian
-                    .handle(
-                        ToLibrarian::Lookup(Lookup { caller, head, wanted }.into()),
-                        &mut gateway,
-                    )
-                    .unwrap();
-            }
-            let served = gateway.waits_ms.len();
-            while gateway.waits_ms.len() == served {
-                assert_eq!(librarian.work(&mut gateway).unwrap(), AGAIN);
-            }
-        }
-        assert!(gateway.waits_ms.iter().all(|wait| *wait < QUERY_TIMEOUT_MS));
     }
 }
