@@ -7,16 +7,20 @@
 **Cause.** Both operations count as one or as none, and their time grew with what the sender had set up.
 
 - The end of a position looks at up to 256 exits, and searched up to 128 brackets for each. Every fill also copied all the brackets, to learn that none had changed.
+- It also asks for the stake's next held order, and walked past all of the block's earlier turns to get there.
 - A kill learned that it was a repeat by copying the firm's lists of markets and comparing them.
 
-**Fix.** A stake's brackets keep their exits sorted, and a fill copies them only if one changes. A repeated kill looks at the switch, and the limits are borrowed. No result changes, so this holds under every version of the rules.
+**Fix.** A stake's brackets keep their exits sorted, and a fill copies them only if one changes. The held orders are sliced, not skipped. A repeated kill looks at the switch, and the limits are borrowed. No result changes, so this holds under every version of the rules.
 
 | Size, and what it took | Before | After |
 |---|---|---|
 | Opening and closing beside 128 brackets, against 16 | 14.3 times | 4.1 times |
+| 16,000 such turns in a block, against 1,000 | 73 times | 24 times |
 | A repeated kill with 2,500 markets, against 1 | 259 times | 1.1 times |
 
 These are from the tests below, in an unoptimised build.
+
+**A wrong guess.** We first blamed the search of the brackets alone. With that mended, the same load still held orders up for 108 s in an unoptimised build, and a profile gave the walk over the turns 74%.
 
 | Option | Why not |
 |---|---|
@@ -25,4 +29,4 @@ These are from the tests below, in an unoptimised build.
 
 The look at a stake's exits remains, and is bounded by their limit of 256.
 
-**Tests.** `the_end_of_a_position_takes_time_in_proportion_to_its_brackets_and_not_to_their_square` and `a_repeated_kill_takes_no_longer_for_a_firms_list_of_markets`.
+**Tests.** `the_end_of_a_position_takes_time_in_proportion_to_its_brackets_and_not_to_their_square`, `a_held_turn_that_ends_a_position_takes_no_longer_for_the_turns_before_it` and `a_repeated_kill_takes_no_longer_for_a_firms_list_of_markets`.

@@ -132,7 +132,8 @@ impl HeldOrders {
         key: (AccountId, MarketId, Side),
         is_live: impl Fn(&HeldOrder) -> bool,
     ) -> Option<OrderId> {
-        let new = self.orders.iter().zip(0..).skip(self.indexed.max(self.done));
+        let from = self.indexed.max(self.done);
+        let new = self.orders[from..].iter().zip(from..);
         let new = new.filter(|(it, _)| !it.order.reduce_only);
         self.entries.extend(new.map(|(it, at)| ((it.account, it.order.market, it.order.side), at)));
         self.indexed = self.orders.len();

@@ -12,7 +12,7 @@ use std::time::Duration;
 const TURNS: usize = 9;
 
 /// How many times as long `work` takes on the second desk as on the first.
-fn ratio(mut desks: [Desk; 2], work: impl Fn(&mut Desk)) -> f64 {
+fn ratio<T>(mut desks: [T; 2], work: impl Fn(&mut T)) -> f64 {
     let mut best = [Duration::MAX; 2];
     for _ in 0..TURNS {
         for (desk, best) in desks.iter_mut().zip(&mut best) {
@@ -52,6 +52,27 @@ fn the_end_of_a_position_takes_time_in_proportion_to_its_brackets_and_not_to_the
         assert_eq!((desk.held(1), desk.account(1).open_orders), (0, orders));
     });
     assert!(times < 8.0, "eight times the brackets took {times:.1} times as long");
+}
+
+#[test]
+fn a_held_turn_that_ends_a_position_takes_no_longer_for_the_turns_before_it() {
+    let pair = [op("buy 1@101 ioc #9000"), op("sell 1@99 ioc #9001")];
+    let holding = |turns| {
+        let mut desk = with_brackets(1);
+        desk.admin(Admin::HoldTakers { market: MarketId(0), holds: true });
+        (desk, turns)
+    };
+    let times = ratio([1_000, 19_000].map(holding), |(desk, turns)| {
+        let out = &mut Output::default();
+        for op in pair.iter().cycle().take(*turns) {
+            desk.exchange.apply_in_full(AccountId(1), op, out);
+        }
+        assert_eq!(desk.exchange.turns_left(), *turns);
+        while desk.exchange.match_turns(&mut <_>::default()) {}
+        desk.close(100);
+        assert_eq!((desk.held(1), desk.account(1).open_orders), (0, 3));
+    });
+    assert!(times < 57.0, "19 times the turns took {times:.1} times as long");
 }
 
 #[test]

@@ -1,4 +1,3 @@
-
 use super::*;
 use crate::{Now, PeerMessage};
 use kestrel_archive::Archive;
