@@ -91,13 +91,35 @@ class Pipe : public FIX::NullApplication {
   std::mutex mutex_;
 };
 
+// Before 1.16, QuickFIX has no NonStopSession. It logs out at EndTime, which would cancel every order. These two
+// stand in for that setting: a day without a gap, and a store that is never of an earlier day.
+FIX::SessionSettings without_an_end(const FIX::SessionSettings& written) {
+  FIX::SessionSettings settings;
+  settings.set(written.get());
+  for (const auto& id : written.getSessions()) {
+    auto session = written.get(id);
+    session.setString("NonStopSession", "N");
+    session.setString("StartTime", "00:00:00.000001");
+    session.setString("EndTime", "00:00:00");
+    settings.set(id, session);
+  }
+  return settings;
+}
+
+struct AgelessStores : FIX::MemoryStoreFactory {
+  struct Store : FIX::MemoryStore {
+    FIX::UtcTimeStamp getCreationTime() const noexcept override { return FIX::UtcTimeStamp(); }
+  };
+  FIX::MessageStore* create(const FIX::SessionID&) override { return new Store; }
+};
+
 int main(int count, char** arguments) try {
   if (count != 2) throw std::runtime_error("usage: fix_pipe SETTINGS");
-  FIX::SessionSettings settings(arguments[1]);
+  const auto settings = without_an_end(FIX::SessionSettings(arguments[1]));
   FIX::DataDictionary dictionary(settings.get().getString("DataDictionary"));
   FIX::SessionID orders("FIX.4.4", settings.get().getString("SenderCompID"), "KESTREL");
   Pipe pipe(settings);
-  FIX::MemoryStoreFactory store;
+  AgelessStores store;
   FIX::SSLSocketInitiator initiator(pipe, store, settings);
   initiator.start();
   for (std::string line; std::getline(std::cin, line);) {

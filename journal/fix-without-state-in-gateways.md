@@ -17,7 +17,7 @@ A trial as a new user found no way in for a firm with a C++ or Java stack. FIX a
 The fence needs every logon of a name to find the same native session. A fixed id fails once the key's floor has passed it, which 128 commands do. Ids rounded to powers of
 two, probed with `IsSpent`, move when a coarser boundary passes. So there is one new query, which lists a key's sessions. It changes no state.
 
-The request's number is the logon's `SendingTime`. That also makes a signed logon good for one use, at all gateways together.
+The request's number is the logon's `SendingTime`. That was meant to make a signed logon good for one use, at all gateways together. It [did not](bugs/fix-logons-shared-a-session.md), and each logon now opens a session of its own.
 
 ## Names
 
@@ -26,7 +26,7 @@ An order has 64 bits of client id and 128 of tag. A hash of the `ClOrdID` would 
 
 A replace brings a new `ClOrdID`, and the venue has no place for it. `Supersede` can change a tag, but loses the order's place and fills, and cannot cross. A marker in the stream
 would need a scan of the history at each logon. A rename in the engine would touch every follower of tags. So later names last for one connection, and the manual asks for
-`OrderID`. This is the design's weak point.
+`OrderID`. This was the design's weak point, and [rules 8 keep names in the state](fix-names-in-the-state.md).
 
 ## A replace's size
 

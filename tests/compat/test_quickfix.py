@@ -3,8 +3,10 @@
 It is Debian's libquickfix-dev, which checks every message against the shipped dictionary.
 """
 
+import os
 import subprocess
 import threading
+import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -70,16 +72,23 @@ class Engine:
 
 
 @contextmanager
-def engine(venue: Venue, folder: Path) -> Iterator[Engine]:
+def engine(venue: Venue, folder: Path, to_midnight: int = 0) -> Iterator[Engine]:
+    """With `to_midnight`, its day ends so many seconds after it starts."""
     pipe, settings = folder / "fix_pipe", folder / "quickfix.cfg"
     flags = ["-std=c++14", "-w", "-DHAVE_SSL=1", "-lquickfix", "-lssl", "-lcrypto"]
     subprocess.run(["g++", ROOT / "examples/fix_pipe.cpp", "-o", pipe, *flags], check=True)
     venue.run("fix", folder, "--key", venue.key(1))
     # A starved engine must not lose its quotes, or take a slow logon for none.
     text = settings.read_text().replace("CancelOnDisconnect=Y", "")
-    settings.write_text(text.replace("HeartBtInt=5", "HeartBtInt=30\nLogonTimeout=60"))
+    more = "HeartBtInt=30\nLogonTimeout=60" + "\nUseLocalTime=Y" * bool(to_midnight)
+    settings.write_text(text.replace("HeartBtInt=5", more))
+    zone = time.strftime("LOCAL+%H:%M:%S", time.gmtime(time.time() + to_midnight))
     with subprocess.Popen(
-        [pipe, settings], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        [pipe, settings],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+        env=os.environ | {"TZ": zone},
     ) as process:
         try:
             yield Engine(process)
@@ -111,13 +120,13 @@ def test_each_order_runs_once_and_the_drop_copy_has_each_fill_once(tmp_path: Pat
                 fix.send(text.replace("|", "|97=Y|", 1))
         assert fix.logons[ORDERS] > 1
 
-        status = fix.ask(f"35=H|37={resting}|790=status", 790)
-        assert (status[39], status[44], status[151]) == ("0", "60001", "0.02")
+        status = fix.ask("35=H|11=moved|790=status", 790)
+        assert [status[it] for it in (11, 39, 44, 151)] == ["moved", "0", "60001", "0.02"]
         levels = "299=1|55=ETH|132=2900|133=3100|134=1|135=1|299=2|55=SOL|132=140|134=1"
         assert fix.ask(f"35=i|117=quote|296=1|302=1|304=2|295=2|{levels}", 117, "")[297] == "0"
         assert fix.ask("35=AF|584=all|585=7", 584)[911] == "4"
         assert fix.ask("35=x|320=markets|559=4", 320)[146] == "3"
-        assert fix.ask(f"35=F|41=moved|37={resting}|11=cancel|60={now()}")[37] == resting
+        assert fix.ask(f"35=F|41=moved|11=cancel|60={now()}")[37] == resting
         assert fix.ask("35=F|41=never|11=late")[102] == "1"
         assert fix.ask("35=q|11=stop|530=7")[531] == "7"
         eventually(lambda: sum(it.get(150) == "4" for it in fix.heard[COPY][:]) == 4, PATIENCE)
@@ -130,3 +139,14 @@ def test_each_order_runs_once_and_the_drop_copy_has_each_fill_once(tmp_path: Pat
         assert len(set(fix.fills(COPY))) == 2 * ROUND
         assert fix.fills(ORDERS) == fix.fills(COPY) and len(fix.fills(COPY)) == 2 * ROUND
         assert not [it for it in fix.heard[ORDERS] + fix.heard[COPY] if it[35] == "3"]
+
+
+def test_quickfix_stays_logged_on_through_midnight(tmp_path: Path) -> None:
+    with running(tmp_path, "--no-oracle") as venue, engine(venue, tmp_path, 5) as fix:
+        eventually(lambda: fix.logons[ORDERS], PATIENCE)
+        time.sleep(7)
+        fix.ask("35=D|" + order("next-day", 1, "0.01", 60_000))
+        logouts = [it for it in fix.heard[ORDERS] if it[35] == "5"]
+        # Only the gateway may have ended a session, and it says why.
+        assert all(is_passing(it[58]) for it in logouts)
+        assert fix.logons[ORDERS] <= 1 + len(logouts)

@@ -152,6 +152,7 @@ pub fn describe(event: &Event, markets: &Markets) -> String {
         Event::ProgramChanged(ref it) => describe_change(it, markets),
         Event::Recovery(ref it) => crate::commands::recovery::describe_step(it),
         Event::Closing(ref it) => crate::commands::closing::describe_stage(it),
+        Event::Named(_) => "that request has a FIX name".into(),
         Event::Unknown(_) => "an event that only a later release can read".into(),
         Event::Lineup(ref it) => {
             let [voters, observers] =

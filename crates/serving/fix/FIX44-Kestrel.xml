@@ -67,6 +67,7 @@
       <field name="ExecType" required="Y"/>
       <field name="OrdStatus" required="Y"/>
       <field name="OrdRejReason" required="N"/>
+      <field name="ExecRestatementReason" required="N"/>
       <field name="Account" required="N"/>
       <field name="Symbol" required="Y"/>
       <field name="Side" required="Y"/>
@@ -341,6 +342,7 @@
     <field number="371" name="RefTagID" type="INT"/>
     <field number="372" name="RefMsgType" type="STRING"/>
     <field number="373" name="SessionRejectReason" type="INT"/>
+    <field number="378" name="ExecRestatementReason" type="INT"/>
     <field number="379" name="BusinessRejectRefID" type="STRING"/>
     <field number="380" name="BusinessRejectReason" type="INT"/>
     <field number="434" name="CxlRejResponseTo" type="CHAR">

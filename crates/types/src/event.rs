@@ -331,6 +331,8 @@ pub enum Event {
     Recovery(Box<crate::RecoveryStep>),
     /// Consequence, also for the venue's account: the closing of the account has reached another stage.
     Closing(Box<crate::Closing>),
+    /// Result: the cancel or the replace before it has this name. If that succeeded, so has its order.
+    Named(Box<crate::GivenName>),
 }
 
 /// What an order has traded in all. With it, the order's last events are enough to tell its size.

@@ -180,6 +180,9 @@ pub enum Op {
     SetFirmLimits { account: Option<AccountId>, changes: Box<[crate::FirmChange]> },
     /// Stops the pending [recovery](crate::KeyRecovery) of the sender's account.
     VetoRecovery,
+    /// Gateways send it after a FIX client's order, cancel or replace, as the second of two operations. It has the
+    /// venue remember the client's name for that. After a cancel or a replace, it gives `Named`.
+    Name(Box<crate::Naming>),
 }
 
 impl Lots {

@@ -132,6 +132,7 @@ impl Op {
             | Self::Permit { .. }
             | Self::Protect { .. }
             | Self::SetDeadMan { .. }
+            | Self::Name(_)
             | Self::Withdraw(_) => Scope::Account,
             Self::Place { .. }
             | Self::Cancel(_)
@@ -218,6 +219,8 @@ impl Op {
             Self::SetDeadMan { .. } | Self::CancelOnDisconnect(_) | Self::Disconnect { .. } => {
                 (Cancels, OwnerOrTrader, None)
             }
+            // The operation that it names decides.
+            Self::Name(_) => (Cancels, OwnerOrTrader, None),
             Self::SetLeverage { .. }
             | Self::AdjustIsolated { .. }
             | Self::Protect { .. }

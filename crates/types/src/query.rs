@@ -175,6 +175,11 @@ pub enum Query {
     Closing(AccountId),
     /// A page of everybody's orders in some markets. Only gateways ask it. Gives [`Reply::Census`].
     Census(Box<crate::CensusQuery>),
+    /// The names of an account's FIX requests, from a place on. Only gateways ask it. Gives [`Reply::Names`].
+    Names { account: AccountId, from: u64 },
+    /// As `Orders`, for [`OPEN_PAGE_MAX`], with what each has traded. Only gateways ask it. Gives
+    /// [`Reply::TradedOrders`].
+    TradedOrders { account: AccountId, after: OrderId },
 }
 
 /// The accounts in which to look for a key.
@@ -203,7 +208,7 @@ impl Query {
             History { limit, .. } | Orders { limit, .. } | Book { depth: limit, .. } => {
                 *limit > 100
             }
-            Scan(_) | PendingWithdrawals { .. } => true,
+            Scan(_) | PendingWithdrawals { .. } | Names { .. } | TradedOrders { .. } => true,
             Chart(query) => matches!(query, crate::ChartQuery::Candles { .. }),
             _ => matches!(self, Activity { .. } | Stories { .. } | Records(_) | Directory { .. }),
         }
@@ -248,6 +253,7 @@ impl Query {
             Logon { .. } | Sessions { .. } => 6,
             LargestTrades { .. } => 6,
             Census(_) => 7,
+            Names { .. } | TradedOrders { .. } => 8,
         })
     }
 }
@@ -345,6 +351,8 @@ pub enum Reply {
     Recoveries(crate::RecoveryInfo),
     Closing(Box<crate::ClosingInfo>),
     Census(Box<crate::CensusPage>),
+    Names(Box<crate::Names>),
+    TradedOrders(Vec<(OrderInfo, Lots)>),
 }
 
 impl Reply {
@@ -353,6 +361,8 @@ impl Reply {
         match self {
             Self::Orders(it) => it.len(),
             Self::Census(it) => it.orders.len(),
+            Self::Names(it) => it.first.len() + it.later.len(),
+            Self::TradedOrders(it) => it.len(),
             Self::Markets(it) => it.len(),
             Self::WakeUps(_, it) => it.len(),
             Self::Holdings(it) => it.shares.len(),

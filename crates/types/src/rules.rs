@@ -82,6 +82,7 @@ impl Rules {
             Op::ReserveMemory { .. } => Self::FIRST_WITH_DEPOSITS,
             Op::Permit { .. } => Self::FIRST_WITH_PERMISSIONS,
             Op::VetoRecovery => Self::FIRST_WITH_RECOVERIES,
+            Op::Name(_) => Self::FIRST_WITH_NAMES,
             Op::Bracket(_) | Op::Supersede(_) => Self::FIRST_WITH_BRACKETS,
             Op::SetFirmLimits { .. } => Self::FIRST_WITH_FIRM_LIMITS,
             Op::Admin(admin) => match **admin {
@@ -154,6 +155,7 @@ impl Rules {
     const FIRST_WITH_SUB_ACCOUNTS: Self = Self(5);
     const FIRST_WITH_RECOVERIES: Self = Self(7);
     const FIRST_WITH_CLOSINGS: Self = Self(7);
+    const FIRST_WITH_NAMES: Self = Self(8);
     const FIRST_WITH_PERMISSIONS: Self = Self(5);
     const FIRST_WITH_HOLDS: Self = Self(5);
     const FIRST_WITH_FIRM_LIMITS: Self = Self(7);
@@ -886,6 +888,11 @@ impl Rules {
     /// A replace can state its order's size [with what has filled](crate::Lots::in_all). Such a size was out of range.
     pub fn replaces_by_total(self) -> bool {
         self >= Self(7)
+    }
+
+    /// The venue remembers the [names](Op::Name) of FIX requests. Before, only their connection and the archive did.
+    pub fn keeps_names(self) -> bool {
+        self >= Self::FIRST_WITH_NAMES
     }
 
     /// Two operators' keys can [recover](crate::KeyRecovery) an account. An operator's key that was added without approval

@@ -101,6 +101,7 @@ impl Event {
             Self::CustodyStep(_) | Self::Unrecovered(_) => StandIn::None,
             Self::Unknown(_) | Self::FilledSoFar(_) => StandIn::None,
             Self::Held { .. } | Self::Turn(_) => StandIn::None,
+            Self::Named(_) => StandIn::Other(Self::Done),
         }
     }
 }

@@ -32,6 +32,7 @@ mod late_deposits;
 mod leases;
 mod machine;
 mod movements;
+mod names;
 mod numbering;
 mod operators;
 mod order_times;

@@ -10,6 +10,7 @@ use crate::{
     keys::Keys,
     leases::Leases,
     movements::Movements,
+    names::NameBook,
     outbox::Outbox,
     output::Output,
     records::ClockRow,
@@ -32,6 +33,7 @@ pub struct Machine {
     pub(crate) operators: crate::operators::Operators,
     pub(crate) held: HeldRequests,
     pub(crate) leases: Sharded<Leases>,
+    pub(crate) names: Sharded<NameBook>,
     pub(crate) movements: Movements,
     pub(crate) customers: Customers,
     pub(crate) withdrawals: Withdrawals,
@@ -101,6 +103,7 @@ impl Machine {
             held: HeldRequests::default(),
             is_closing: false,
             leases: Sharded::default(),
+            names: Sharded::default(),
             movements: Movements::default(),
             customers: Customers::default(),
             withdrawals: Withdrawals::default(),
@@ -398,6 +401,7 @@ impl Machine {
         let own = self.keys.bytes()
             + self.operators.bytes()
             + self.leases.iter().map(Leases::bytes).sum::<usize>()
+            + self.names.iter().map(NameBook::bytes).sum::<usize>()
             + self.movements.bytes()
             + self.customers.bytes()
             + self.order_times.bytes()

@@ -141,6 +141,14 @@ impl Machine {
             Query::Orders { account, after, limit } => {
                 Reply::Orders(self.exchange.orders(*account, *after, PAGE_MAX.min(*limit))?)
             }
+            Query::TradedOrders { account, after } => {
+                let orders = self.exchange.orders(*account, *after, OPEN_PAGE_MAX)?.into_iter();
+                let traded = |it: OrderInfo| self.exchange.traded_by(*account, it.order.client_id);
+                Reply::TradedOrders(orders.map(|it| (it, traded(it))).collect())
+            }
+            Query::Names { account, from } => {
+                Reply::Names(self.names[self.known(*account)?].page(*account, *from).into())
+            }
             Query::Order { account, order } => Reply::Orders(
                 self.exchange.order(self.known(*account)?, order).into_iter().collect(),
             ),

@@ -4,6 +4,7 @@
 
 use crate::customers::CustomerEdits;
 use crate::leases::LeaseRow;
+use crate::names::{NameBook, NameEdits};
 use crate::operators::{OPERATOR_TABLES, OperatorEdits};
 use crate::order_times::{OrderEdits, OrderTimeRow};
 use crate::permissions::PermissionsRow;
@@ -57,6 +58,7 @@ struct ShardChanges {
     streams: Edits<StreamRow>,
     sessions: SessionEdits,
     leases: Edits<LeaseRow>,
+    names: NameEdits,
 }
 
 /// Changes to the machine's own tables.
@@ -96,6 +98,7 @@ impl OwnChanges {
         self.order_times.net(sink);
         joined(&mut self.shards, |it| &mut it.leases).net(sink);
         self.withdrawals.net(sink);
+        NameEdits::net(self.shards.iter_mut().map(|it| std::mem::take(&mut it.names)), sink);
         self.customers.net(sink);
         self.operators.net(sink);
         joined(&mut self.shards, |it| &mut it.sessions.bands).net(sink);
@@ -116,10 +119,12 @@ impl Machine {
             .workers
             .for_operations(self.keys.sessions.iter().map(|it| it.touched()).sum::<usize>() / 8);
         let shards = self.keys.sessions.iter_mut().zip(&mut *self.streams).zip(&mut *self.leases);
-        let shards = workers.map(shards, |((sessions, streams), leases)| ShardChanges {
+        let shards = shards.zip(&mut *self.names);
+        let shards = workers.map(shards, |(((sessions, streams), leases), names)| ShardChanges {
             streams: streams.take_edits(),
             sessions: sessions.take_edits(),
             leases: leases.take_edits(),
+            names: names.take_edits(),
         });
         OwnChanges {
             clock,
@@ -142,6 +147,7 @@ impl Machine {
                 streams: own.filter_map(|id| Some((id, self.streams[id].row(id)?))).collect(),
                 sessions: self.keys.sessions[shard].all(),
                 leases: self.leases[shard].all(),
+                names: self.names[shard].all(),
             }
         };
         let own = OwnChanges {
@@ -223,6 +229,9 @@ impl Machine {
                 self.take_floors();
             }
             Known::TABLE | ChangeRow::TABLE => self.forks.rights.load(key, value)?,
+            WithdrawalsRow::TABLE if let Some(account) = NameBook::owner_of(key) => {
+                self.names[account].load(key, value)?
+            }
             WithdrawalsRow::TABLE => {
                 self.customers.load(key, value).or_else(|| self.withdrawals.load(key, value))?
             }

@@ -334,6 +334,7 @@ impl Machine {
             }
             Op::CancelOnDisconnect(ref lease) => self.set_lease(request, lease.as_deref())?,
             Op::Disconnect { session, seq } => self.disconnect(request, session, seq),
+            Op::Name(_) => self.name(request)?,
             _ if account == AccountId::VENUE => {
                 match self.rules().has_operator_roles() {
                     true => self.operate(key, op)?,

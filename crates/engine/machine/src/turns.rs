@@ -17,6 +17,7 @@ impl Machine {
     /// itself is left. Calling it changes no result.
     pub fn work_towards_close(&mut self, time: Millis) -> bool {
         if !std::mem::replace(&mut self.is_closing, true) {
+            self.forget_old_names();
             self.remove_held_orders_of_revoked(time);
             self.end_overdue_leases(time);
             if self.rules().keeps_deadlines_before_turns() {

@@ -72,6 +72,8 @@ SenderCompID={name}
 {hosts}ReconnectInterval=1
 HeartBtInt=5
 ResetOnLogon=Y
+# There is no trading day. QuickFIX for C++ before 1.16 lacks this setting: see examples/fix_pipe.cpp.
+NonStopSession=Y
 StartTime=00:00:00
 EndTime=00:00:00
 DataDictionary={dir}/{DICTIONARY_FILE}

@@ -6,7 +6,7 @@ use crate::logon::Seat;
 use crate::session::{Opening, Session};
 use kestrel_gateway::{Codec, Ending, Handle, LineLogon, Phase, StopNotice, Wakers};
 use kestrel_types::BlockHead;
-use kestrel_types::client_wire::{FromGateway, Goodbye};
+use kestrel_types::client_wire::{FromGateway, Goodbye, Updates};
 use std::io::{ErrorKind, IoSlice, Read};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ const PIECE_BYTES_MAX: usize = 64 << 10;
 
 pub struct FixCodec {
     session: Session,
+    handle: Handle,
     waker: Waker,
     ticks: Interval,
     _seat: Seat,
@@ -33,16 +34,19 @@ impl FixCodec {
         early: Vec<u8>,
     ) -> Self {
         let session = opening.terms.as_ref().map(|it| it.fence.session).unwrap_or_default();
-        let stop = handle.stop_notice();
-        let open_line = move |account, after| {
-            Box::new(handle.open_line(LineLogon { account, key, session, after })) as Box<dyn Line>
+        let (stop, lines) = (handle.stop_notice(), handle.clone());
+        let open_line = move |account, updates| {
+            // The line for queries has no part in the lease.
+            let session =
+                if updates == Updates::AnswersOnly { Default::default() } else { session };
+            Box::new(lines.open_line(LineLogon { account, key, session, updates })) as Box<dyn Line>
         };
-        let session = Session::new(opening, Box::new(open_line), early);
+        let session = Session::new(opening, handle.rules(), Box::new(open_line), early);
         let mut ticks = interval(session.tick_gap());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // It may begin paused, and then no read leads to its first turn.
         wakers.work.wake_by_ref();
-        Self { session, waker: wakers.work, ticks, _seat: seat, _stop: stop }
+        Self { session, handle, waker: wakers.work, ticks, _seat: seat, _stop: stop }
     }
 }
 
@@ -55,6 +59,10 @@ impl Codec for FixCodec {
         }
     }
 
+    fn hear(&mut self, as_of: Instant) {
+        self.session.link.pulse.hear(as_of);
+    }
+
     fn receive(&mut self, input: &mut dyn Read, _: Instant) -> bool {
         self.session.link.now = Now::read();
         let mut buffer = [0; READ_BYTES];
@@ -62,7 +70,7 @@ impl Codec for FixCodec {
             match input.read(&mut buffer) {
                 Ok(count) => self.session.receive(&buffer[..count]),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(_) => self.end(Ending::Closed),
+                Err(_) => self.session.hang_up(),
             }
         }
         self.session.flush();
@@ -78,8 +86,9 @@ impl Codec for FixCodec {
         let cx = &mut Context::from_waker(&self.waker);
         let mut has_more = self.session.advance(cx);
         while self.ticks.poll_tick(cx).is_ready() {
-            // It may have input left that it had no time for.
-            has_more |= !self.session.takes_input();
+            // It may have input left that it had no time for, or a question to put again.
+            has_more = true;
+            self.session.rules = self.handle.rules();
             self.session.tick();
         }
         has_more
@@ -114,6 +123,10 @@ impl Codec for FixCodec {
 impl Line for kestrel_gateway::Line {
     fn send(&mut self, frames: Vec<u8>) {
         Self::send(self, frames);
+    }
+
+    fn end_lease(&mut self) {
+        Self::end_lease(self);
     }
 
     fn poll_next(&mut self, cx: &mut Context) -> Poll<Result<(BlockHead, FromGateway), Goodbye>> {

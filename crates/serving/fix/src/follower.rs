@@ -3,13 +3,14 @@
 //! An event says little of its order, so the follower keeps each order's story. It asks for any that it lacks as of
 //! the block before. That is why a stream is resumed at a block's start, and is silent up to the client's cursor.
 
-use crate::known::{Known, KnownOrders};
+use crate::known::KnownOrders;
 use crate::outgoing::{Outgoing, timestamp};
-use crate::{cursor::Position, markets::Markets, reports, tags::*};
+use crate::questions::{Purpose, Questions};
+use crate::{cursor::Position, known::Known, markets::Markets, past, reports, tags::*};
 use kestrel_types::client_wire::{FromGateway, Goodbye, ToGateway};
 use kestrel_types::{
-    AccountId, BlockHead, BlockId, BlockNumber, ClientOrderId, Event, Lane, Lots, MarketId,
-    OrderFate, OrderStep, OrderStory, Orders, PAGE_MAX, Query, RequestId, Update, frame,
+    AccountId, BlockHead, BlockId, BlockNumber, ClientOrderId, Event, GivenName, Lane, Lots,
+    MarketId, OrderFate, OrderStep, OrderStory, Orders, PAGE_MAX, Query, RequestId, Update, frame,
 };
 use std::collections::{HashSet, VecDeque};
 use std::task::{Context, Poll};
@@ -17,6 +18,7 @@ use std::task::{Context, Poll};
 /// A [`kestrel_gateway::Line`], or a test's stand-in for one.
 pub trait Line: Send {
     fn send(&mut self, frames: Vec<u8>);
+    fn end_lease(&mut self);
     fn poll_next(&mut self, cx: &mut Context) -> Poll<Result<(BlockHead, FromGateway), Goodbye>>;
 }
 
@@ -28,6 +30,8 @@ pub struct Step {
     pub cause: Option<RequestId>,
     /// Whether that request has nothing more to tell.
     pub ends_request: bool,
+    /// The name that it gives its order, if it is the result of a FIX cancel or replace.
+    pub name: Option<Box<GivenName>>,
     pub event: Event,
 }
 
@@ -47,29 +51,14 @@ impl Step {
     }
 }
 
-/// Why a query was put. Its number is the query's id, and one of each is under way at most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    Markets,
-    /// For the next events.
-    Stories,
-    /// For the client's next message.
-    Named,
-}
-
-struct Question {
-    purpose: Purpose,
-    query: Query,
-    /// False while it waits to be put again.
-    is_under_way: bool,
-}
-
 pub struct Follower {
     pub account: AccountId,
     line: Box<dyn Line>,
     pub is_welcome: bool,
+    /// Whether the account has turned its key away.
+    pub is_shut_out: bool,
     frames: Vec<u8>,
-    questions: Vec<Question>,
+    pub questions: Questions,
     pub orders: KnownOrders,
     pub steps: VecDeque<Step>,
     /// The last event that the client has been told of, on this connection or an earlier one.
@@ -85,8 +74,20 @@ impl Follower {
         told: Position,
         orders: KnownOrders,
     ) -> Self {
-        let (is_welcome, frames, questions, steps, filled) = Default::default();
-        Self { account, line, is_welcome, frames, questions, orders, steps, told, filled }
+        let (is_welcome, is_shut_out, frames, steps, filled) = Default::default();
+        let questions = Questions::default();
+        Self {
+            account,
+            line,
+            is_welcome,
+            is_shut_out,
+            frames,
+            questions,
+            orders,
+            steps,
+            told,
+            filled,
+        }
     }
 
     pub fn poll(&mut self, cx: &mut Context) -> Poll<Result<(BlockHead, FromGateway), Goodbye>> {
@@ -103,50 +104,30 @@ impl Follower {
         }
     }
 
-    pub fn ask(&mut self, purpose: Purpose, query: Query) {
-        if !self.is_asking(purpose) {
-            self.questions.push(Question { purpose, query, is_under_way: false });
-            self.ask_again();
-        }
-    }
-
-    pub fn ask_again(&mut self) {
-        for it in self.questions.iter_mut().filter(|it| !it.is_under_way) {
-            let (id, query) = (it.purpose as u64, it.query.clone().into());
-            frame::put(
-                &ToGateway::Query { id, at_least: BlockId::default(), query },
-                &mut self.frames,
-            );
-            it.is_under_way = true;
-        }
-    }
-
-    pub fn is_asking(&self, purpose: Purpose) -> bool {
-        self.questions.iter().any(|it| it.purpose == purpose)
-    }
-
-    pub fn awaits_reply(&self) -> bool {
-        self.questions.iter().any(|it| it.is_under_way)
-    }
-
-    /// Keeps a question for the next [`Self::ask_again`].
-    pub fn put_off(&mut self, id: u64) {
-        let asked = self.questions.iter_mut().filter(|it| it.purpose as u64 == id);
-        asked.for_each(|it| it.is_under_way = false);
-    }
-
-    pub fn answered(&mut self, id: u64) -> Option<Query> {
-        Some(self.questions.extract_if(.., |it| it.purpose as u64 == id).next()?.query)
+    pub fn end_lease(&mut self) {
+        self.flush();
+        self.line.end_lease();
     }
 
     pub fn take_update(&mut self, head: BlockHead, update: Update) {
         let (cause, is_whole) = (update.cause().map(|it| it.id), update.held_orders() == 0);
         let (seq, count) = (update.head.seq, update.events.len() as u32);
+        let mut name = update.events.iter().rev().take(2).find_map(|it| match it {
+            Event::Named(name) => Some(name.clone()),
+            _ => None,
+        });
         self.steps.extend((0..).zip(update.events).map(|(place, event)| {
             let is_last = place + 1 == count;
             let position =
                 Position { update: seq, place: if is_last { Position::LAST } else { place } };
-            Step { head, position, cause, ends_request: is_last && is_whole, event }
+            Step {
+                head,
+                position,
+                cause,
+                ends_request: is_last && is_whole,
+                name: name.take(),
+                event,
+            }
         }));
     }
 
@@ -154,7 +135,7 @@ impl Follower {
     pub fn next_step(&mut self) -> Option<Step> {
         let step = self.steps.front()?;
         if step.changes().is_some_and(|it| !self.orders.can_tell(it.id, step.head.id)) {
-            if !self.is_asking(Purpose::Stories) {
+            if !self.questions.is_asking(Purpose::Stories) {
                 self.ask_for_stories();
             }
             return None;
@@ -175,25 +156,22 @@ impl Follower {
             }
         }
         let query = Query::Stories { account: self.account, orders: Orders::AsOf(lacking) };
-        self.ask(Purpose::Stories, query);
+        self.questions.ask(Purpose::Stories, query);
     }
 
-    /// Where the archive no longer has an order, its next event tells what little there is.
+    /// Takes the archive's stories of the orders that the next events change.
     pub fn take_stories(
         &mut self,
         asked: &[(ClientOrderId, BlockId)],
         found: &[Option<OrderStory>],
     ) {
+        let mut ahead = past::events_by_order(self.steps.iter().map(|it| &it.event));
         let found = found.iter().copied().chain(std::iter::repeat(None));
-        let mut steps = self.steps.iter().filter_map(|it| Some((it.changes()?, &it.event)));
-        for (&(id, _), story) in asked.iter().zip(found) {
-            let Some((step, event)) = steps.find(|it| it.0.id == id) else { break };
-            let filled = if let Event::Filled(fill) = event { fill.lots } else { Lots::ZERO };
-            let (market, lots) = (step.market, step.lots.unwrap_or_default() + filled);
-            let (fate, terms, stated, changed) = (OrderFate::Open, None, None, None);
-            let least = OrderStory { id, market, fate, lots, terms, stated, changed };
-            self.orders
-                .put(Known::new(story.filter(|it| it.fate.is_live()).unwrap_or(least), None));
+        for (&(id, _), told) in asked.iter().zip(found) {
+            let (present, ahead) = (self.orders.get(id), ahead.remove(&id).unwrap_or_default());
+            if let Some(order) = past::before(&ahead, told, present) {
+                self.orders.put(order);
+            }
         }
     }
 

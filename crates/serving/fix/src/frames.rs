@@ -46,6 +46,15 @@ pub fn first(bytes: &[u8], bytes_max: usize) -> Result<Option<&[u8]>> {
     }
 }
 
+/// The whole messages at the start of some input.
+pub fn all(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let frame = first(bytes, usize::MAX).ok()??;
+        bytes = &bytes[frame.len()..];
+        Some(frame)
+    })
+}
+
 fn whole_number(digits: &[u8]) -> Option<u32> {
     let is_plain =
         (1..=TAG_DIGITS_MAX).contains(&digits.len()) && digits.iter().all(u8::is_ascii_digit);
@@ -81,6 +90,12 @@ pub fn parse(frame: &[u8]) -> Result<Message> {
     }
 }
 
+/// Whether a field is free text that nothing reads. Engines write that in ISO 8859-1 as well as in UTF-8.
+fn is_ignored(tag: u32) -> bool {
+    use tags::*;
+    [SENDER_SUB_ID, SENDER_LOCATION_ID, TARGET_SUB_ID, TEXT].iter().any(|it| it.tag == tag)
+}
+
 /// Gives the number of fields.
 fn screen(frame: &[u8]) -> Result<usize> {
     let (mut count, mut last, is_ascii) = (0, 0, frame.is_ascii());
@@ -90,7 +105,7 @@ fn screen(frame: &[u8]) -> Result<usize> {
         };
         if value.is_empty() {
             return Err(Fault::Empty.of_number(tag, "it has no value"));
-        } else if !is_ascii && str::from_utf8(value).is_err() {
+        } else if !(is_ascii || is_ignored(tag) || str::from_utf8(value).is_ok()) {
             return Err(Fault::Format.of_number(tag, "it is not UTF-8"));
         } else if tag == tags::CHECK_SUM.tag && whole_number(value).is_none_or(|it| it > 255) {
             return Err(Fault::Format.of(tags::CHECK_SUM, "it is no number below 256"));

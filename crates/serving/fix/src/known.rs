@@ -1,29 +1,41 @@
-//! What a session knows of one account's orders: the live ones, and the last that have ended.
+//! What a session knows of one account's orders: the live ones, the last that have ended, and their names.
 
-use foldhash::HashMap;
+use crate::names;
+use foldhash::{HashMap, HashSet};
 use kestrel_types::*;
 use std::collections::VecDeque;
 
-/// How many ended orders a logon reads, and a session remembers.
-pub const ENDED_KEPT: u32 = 2_000;
+/// How many ended orders a session remembers, and how many names of each kind.
+const KEPT: usize = NAMES_KEPT as usize;
 
 #[derive(Clone, Debug)]
 pub struct Known {
     pub story: OrderStory,
     /// The sum of price × size over its fills, if the session has seen them all.
     pub traded: Option<u128>,
-    /// The `ClOrdID` of its last replace or cancel on this connection.
+    /// The `ClOrdID` of its last replace or cancel.
     pub alias: Option<Box<str>>,
+    /// Whether a replace of it that was sent again has run on this connection.
+    pub is_redone: bool,
     /// The block as of which it was read, unless the stream has told of it since.
     read_at: Option<BlockId>,
 }
 
 impl Known {
-    /// An order whose placing has left the archive counts its fills from here.
+    /// An order whose size is not told counts its fills from here.
     pub fn new(mut story: OrderStory, read_at: Option<BlockId>) -> Self {
-        let size = story.stated.map_or(story.lots, |it| it.1.max(story.lots));
-        story.stated = Some((story.stated.unwrap_or_default().0, size));
-        Self { story, traded: (size == story.lots).then_some(0), alias: None, read_at }
+        let (time, stated) = story.stated.unwrap_or_default();
+        let size = if stated == Lots::WHOLE_POSITION { story.lots } else { stated.max(story.lots) };
+        story.stated = Some((time, size));
+        let traded = (size == story.lots).then_some(0);
+        Self { story, traded, alias: None, is_redone: false, read_at }
+    }
+
+    /// Takes from the archive's story of a live order what the state does not keep.
+    pub fn add_past(&mut self, told: OrderStory) {
+        if told.terms.map(OrderTerms::without_fired_trigger) == self.story.terms {
+            (self.story.terms, self.story.changed) = (told.terms, told.changed);
+        }
     }
 
     /// With what has filled.
@@ -36,9 +48,17 @@ impl Known {
     }
 
     pub fn name(&self) -> String {
-        let first = || crate::names::spelled(self.story.id, self.story.tag());
+        let first = || names::spelled(self.story.id, self.story.tag());
         self.alias.as_deref().map_or_else(first, String::from)
     }
+}
+
+/// What a later name stands for.
+#[derive(Clone, Copy)]
+pub struct Alias {
+    pub order: ClientOrderId,
+    /// The update that gave it.
+    pub update: UpdateSeq,
 }
 
 #[derive(Default)]
@@ -46,20 +66,51 @@ pub struct KnownOrders {
     /// Boxed, since over half of a table can be empty.
     orders: HashMap<ClientOrderId, Box<Known>>,
     ended: VecDeque<ClientOrderId>,
-    /// The order that each [alias](Known::alias) is of, by the id that it would give an order.
-    aliases: HashMap<ClientOrderId, ClientOrderId>,
-    /// The last of those that are no order's alias any more.
+    /// The first names of the last orders, however long ago they ended, and the same by age.
+    taken: HashSet<ClientOrderId>,
+    taken_in_turn: VecDeque<ClientOrderId>,
+    /// By the id that each would give an order.
+    aliases: HashMap<ClientOrderId, Alias>,
+    /// The last of those that are no order's [alias](Known::alias) any more.
     former_aliases: VecDeque<ClientOrderId>,
+    /// The aliases at the stream's start, of the orders that had ended by the logon.
+    inherited: HashMap<ClientOrderId, Box<str>>,
+    /// See [`Names::ahead_until`].
+    pub ahead_until: Millis,
 }
 
 impl KnownOrders {
+    /// For a stream that starts after this update.
+    pub fn inherit(live: Vec<Known>, names: Names, after: UpdateSeq) -> Self {
+        let mut this = Self { ahead_until: names.ahead_until, ..Self::default() };
+        names.first.into_iter().for_each(|id| this.note_taken(id));
+        for LaterName { order, name, update } in names.later {
+            this.aliases.insert(name.id, Alias { order, update });
+            this.former_aliases.push_back(name.id);
+            if update <= after {
+                this.inherited.insert(order, names::spelled(name.id, Some(name.tag)).into());
+            }
+        }
+        live.into_iter().for_each(|it| this.put(it));
+        this
+    }
+
     pub fn get(&self, id: ClientOrderId) -> Option<&Known> {
         self.orders.get(&id).map(Box::as_ref)
     }
 
-    /// The order of which a name is an alias.
-    pub fn behind(&self, name: ClientOrderId) -> Option<ClientOrderId> {
+    pub fn get_mut(&mut self, id: ClientOrderId) -> Option<&mut Known> {
+        self.orders.get_mut(&id).map(Box::as_mut)
+    }
+
+    /// What a name stands for, if it is a later one.
+    pub fn behind(&self, name: ClientOrderId) -> Option<Alias> {
         self.aliases.get(&name).copied()
+    }
+
+    /// Whether one of the last orders had this first name. That may have been rejected.
+    pub fn was_taken(&self, name: ClientOrderId) -> bool {
+        self.taken.contains(&name)
     }
 
     pub fn count(&self) -> usize {
@@ -75,12 +126,18 @@ impl KnownOrders {
         self.get(id).is_some_and(|it| it.read_at.is_none_or(|read_at| read_at < block))
     }
 
-    pub fn put(&mut self, order: Known) {
+    /// The order keeps any later name that it is known to have.
+    pub fn put(&mut self, mut order: Known) {
         self.forget_oldest();
         let (id, has_ended) = (order.story.id, !order.story.fate.is_live());
-        let old = self.orders.insert(id, order.into());
-        self.forget_alias(old.and_then(|it| it.alias));
+        order.alias = self.take_alias(id).or(order.alias);
+        self.orders.insert(id, order.into());
         self.ended.extend(has_ended.then_some(id));
+    }
+
+    fn take_alias(&mut self, id: ClientOrderId) -> Option<Box<str>> {
+        let own = self.orders.get_mut(&id).and_then(|it| it.alias.take());
+        own.or_else(|| self.inherited.remove(&id))
     }
 
     /// Takes an event of an order that it [can tell](Self::can_tell) or that the event places. `filled` is what
@@ -89,35 +146,59 @@ impl KnownOrders {
         self.forget_oldest();
         let id = OrderStep::of(event)?.id;
         if let Event::Placed { .. } = event {
+            let namesakes = self.take_alias(id);
+            self.forget_alias(namesakes);
+            self.note_taken(id);
             self.put(Known::new(OrderStory::after(None, head, event)?, None));
             return self.get(id);
         }
         let order = self.orders.get_mut(&id)?;
+        // One for the whole position gets its size when it fires.
+        let filled = match event {
+            _ if order.story.lots != Lots::WHOLE_POSITION => filled,
+            Event::Filled(fill) => Some(fill.lots),
+            _ => Some(Lots::ZERO),
+        };
         (order.story, order.read_at) = (OrderStory::after(Some(order.story), head, event)?, None);
         if let (Event::Filled(fill), None, None) = (event, order.story.terms, &order.alias) {
             // Only its fills still tell its tag.
-            order.alias = Some(crate::names::spelled(id, fill.tag).into());
+            order.alias = Some(names::spelled(id, fill.tag).into());
         }
         if let (Event::Filled(fill), Some(traded)) = (event, &mut order.traded) {
             *traded += u128::from(fill.price.0) * u128::from(fill.lots.0);
         }
         if let Some(filled) = filled.filter(|it| *it != order.filled()) {
-            (order.story.stated, order.traded) =
-                (Some((head.time, order.story.lots + filled)), None);
+            order
+                .traded
+                .take_if(|_| order.story.stated.is_none_or(|it| it.1 != Lots::WHOLE_POSITION));
+            order.story.stated = Some((head.time, order.story.lots + filled));
         }
         self.ended.extend((!order.story.fate.is_live()).then_some(id));
         Some(order)
     }
 
-    pub fn rename(&mut self, id: ClientOrderId, alias: &str) {
-        let Some(order) = self.orders.get_mut(&id) else { return };
-        let old = order.alias.replace(alias.into());
+    /// Gives the name that the order had.
+    pub fn rename(&mut self, alias: Alias, text: String) -> Option<String> {
+        let order = self.orders.get_mut(&alias.order)?;
+        let former = order.name();
+        self.aliases.extend(names::id_of(&text).zip(Some(alias)));
+        let old = order.alias.replace(text.into());
         self.forget_alias(old);
-        self.aliases.extend(crate::names::id_of(alias).zip(Some(id)));
+        Some(former)
+    }
+
+    fn note_taken(&mut self, name: ClientOrderId) {
+        if names::is_given(name) && self.taken.insert(name) {
+            self.taken_in_turn.push_back(name);
+        }
+        // A logon may bring so many from the state, and as many from the archive.
+        if self.taken_in_turn.len() > 2 * KEPT {
+            self.taken_in_turn.pop_front().map(|it| self.taken.remove(&it));
+        }
     }
 
     fn forget_oldest(&mut self) {
-        while self.ended.len() > ENDED_KEPT as usize
+        while self.ended.len() > KEPT
             && let Some(id) = self.ended.pop_front()
         {
             if self.get(id).is_some_and(|it| !it.story.fate.is_live()) {
@@ -128,9 +209,15 @@ impl KnownOrders {
     }
 
     fn forget_alias(&mut self, alias: Option<Box<str>>) {
-        self.former_aliases.extend(alias.and_then(|it| crate::names::id_of(&it)));
-        if self.former_aliases.len() > ENDED_KEPT as usize {
-            self.former_aliases.pop_front().and_then(|it| self.aliases.remove(&it));
+        let Some(name) = alias.and_then(|it| names::id_of(&it)) else { return };
+        self.former_aliases.push_back(name);
+        if self.former_aliases.len() > 2 * KEPT
+            && let Some(oldest) = self.former_aliases.pop_front()
+        {
+            let present = self.behind(oldest).and_then(|it| self.get(it.order)?.alias.as_deref());
+            if present.and_then(names::id_of) != Some(oldest) {
+                self.aliases.remove(&oldest);
+            }
         }
     }
 }

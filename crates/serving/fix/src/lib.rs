@@ -19,6 +19,8 @@ mod markets;
 mod message;
 mod names;
 mod outgoing;
+mod past;
+mod questions;
 mod reports;
 mod requests;
 mod session;

@@ -7,12 +7,17 @@ use crate::message::{Fault, Fields, Flaw, Result};
 use crate::outgoing::{Outgoing, put, timestamp};
 use crate::tags::*;
 use hotfix_message::message::Message;
+use kestrel_gateway::Pulse;
 use kestrel_types::Millis;
 use std::collections::VecDeque;
 use std::{fmt::Display, time::Duration, time::Instant};
 
-/// What is kept of the last messages, for a `ResendRequest`. It is about 500 reports.
-const KEPT_BYTES: usize = 128 << 10;
+/// So many of the last messages are kept for a `ResendRequest`.
+const KEPT_MAX: usize = 500;
+/// That many reports fit, even with the cursor of a master and all its sub-accounts.
+const KEPT_BYTES_MAX: usize = 2 << 20;
+/// How far a message's `SendingTime` may be from the gateway's clock. It is the standard's, and QuickFIX's.
+const LATENCY_MAX: Millis = Millis(120_000);
 
 /// The two clocks that a session reads.
 #[derive(Clone, Copy)]
@@ -40,7 +45,8 @@ pub struct Link {
     asked_from: u64,
     heard_at: Instant,
     sent_at: Instant,
-    is_tested: bool,
+    pub pulse: Pulse,
+    tested_at: Instant,
     header: Vec<u8>,
     output: Vec<u8>,
     written: usize,
@@ -67,7 +73,8 @@ impl Link {
             asked_from: 0,
             heard_at: now.instant,
             sent_at: now.instant,
-            is_tested: false,
+            pulse: Pulse::new(now.instant),
+            tested_at: now.instant,
             header: Vec::new(),
             output: Vec::new(),
             written: 0,
@@ -102,7 +109,9 @@ impl Link {
         self.next_out += 1;
         self.kept_bytes += message.bytes();
         self.kept.push_back((message, self.now.wall));
-        while let Some((old, _)) = self.kept.pop_front_if(|_| self.kept_bytes > KEPT_BYTES) {
+        while (self.kept.len() > KEPT_MAX || self.kept_bytes > KEPT_BYTES_MAX)
+            && let Some((old, _)) = self.kept.pop_front()
+        {
             self.kept_bytes -= old.bytes();
         }
     }
@@ -152,17 +161,24 @@ impl Link {
 
     /// Counts the client as heard, as when it is not being read.
     pub fn excuse(&mut self) {
-        (self.heard_at, self.is_tested) = (self.now.instant, false);
+        self.heard_at = self.now.instant;
+    }
+
+    /// Whether the client has shown life of late, by more than what it had left in a backlog.
+    pub fn is_alive(&self) -> bool {
+        self.pulse.silence(self.now.instant) <= self.heartbeat * 5 / 2
     }
 
     /// Tests a silent client, and then gives it up. Says whether a heartbeat is due within `tick`.
     pub fn tick(&mut self, tick: Duration) -> bool {
-        let silence = self.now.instant - self.heard_at;
-        if self.is_tested && silence > self.heartbeat * 5 / 2 {
+        let now = self.now.instant;
+        if self.tested_at > self.heard_at && now - self.heard_at > self.heartbeat * 5 / 2 {
             self.log_out("no heartbeat came");
-        } else if silence > self.heartbeat * 3 / 2 && !std::mem::replace(&mut self.is_tested, true)
+        } else if self.pulse.silence(now) > self.heartbeat * 3 / 2
+            && now - self.tested_at >= self.heartbeat
         {
-            self.send(Outgoing::new("1").with(TEST_REQ_ID, self.next_out));
+            self.tested_at = now;
+            self.send(Outgoing::new("1").with(TEST_REQ_ID, Pulse::stamp(now)));
         }
         self.now.instant - self.sent_at + tick > self.heartbeat
     }
@@ -176,18 +192,22 @@ impl Link {
             return None;
         };
         let message = frames::parse(frame);
-        let is_reset =
-            |it: &Message| it.find(MSG_TYPE) == Some("4") && it.find(GAP_FILL_FLAG) != Some("Y");
-        if !(message.as_ref().is_ok_and(is_reset) || self.is_next(number, frame)) {
+        let due = self.next_in;
+        let is_taken = message.as_ref().is_ok_and(|it| goes_by_no_number(it, number, due));
+        if !(is_taken || self.is_next(number, frame)) {
             return None;
         }
-        message.and_then(|it| self.take(it)).unwrap_or_else(|flaw| {
+        let request = message.and_then(|it| self.take(it)).unwrap_or_else(|flaw| {
             self.reject(number, frames::glimpse(frame, MSG_TYPE), &flaw);
-            if flaw.fault == Fault::CompId {
+            if matches!(flaw.fault, Fault::CompId | Fault::SendingTime) {
                 self.log_out(flaw.text);
             }
             None
-        })
+        });
+        if is_taken && frames::glimpse(frame, MSG_TYPE) == Some("2") {
+            self.is_next(number, frame);
+        }
+        request
     }
 
     fn is_next(&mut self, number: u64, frame: &[u8]) -> bool {
@@ -208,8 +228,15 @@ impl Link {
                 return Err(Fault::CompId.of(tag, "it is not that of the logon"));
             }
         }
-        message.time(SENDING_TIME)?;
+        if message.time(SENDING_TIME)?.0.abs_diff(self.now.wall.0) > LATENCY_MAX.0 {
+            let why =
+                format!("it must be within {} s of the gateway's time", LATENCY_MAX.0 / 1_000);
+            return Err(Fault::SendingTime.of(SENDING_TIME, why));
+        }
         match message.text(MSG_TYPE)? {
+            "0" if let Some(echo) = message.find(TEST_REQ_ID) => {
+                self.pulse.hear_echo(echo.as_bytes(), self.now.instant)
+            }
             "0" | "3" | "j" => {}
             "1" => self.send(Outgoing::new("0").with(TEST_REQ_ID, message.text(TEST_REQ_ID)?)),
             "2" => self.resend(message.number(BEGIN_SEQ_NO)?, message.number(END_SEQ_NO)?)?,
@@ -218,9 +245,20 @@ impl Link {
                 _ => return Err(Fault::Value.of(NEW_SEQ_NO, "numbers cannot go back")),
             },
             "5" => self.leaving_since = Some(self.now.instant),
+            "A" if message.flag(RESET_SEQ_NUM_FLAG)? => self.start_over(&message)?,
             _ => return Ok(Some(message)),
         }
         Ok(None)
+    }
+
+    /// A session that runs for days may number its messages from 1 again. All else goes on.
+    fn start_over(&mut self, logon: &Message) -> Result<()> {
+        logon.choice(MSG_SEQ_NUM, &[("1", ())])?;
+        (self.next_in, self.next_out, self.asked_from, self.kept_bytes) = (2, 1, 0, 0);
+        self.kept.clear();
+        let answer = Outgoing::new("A").with(ENCRYPT_METHOD, "0").with(RESET_SEQ_NUM_FLAG, "Y");
+        self.send(answer.with(HEART_BT_INT, self.heartbeat.as_secs()));
+        Ok(())
     }
 
     /// To skip a report would hide a gap, so a client that wants one which is gone must resume.
@@ -243,5 +281,16 @@ impl Link {
         }
         self.kept = kept;
         Ok(())
+    }
+}
+
+/// Whether a message is acted on whatever its number is. Nobody sends a `ResendRequest` or a `Logout` twice, so
+/// neither can wait for the gap before it.
+fn goes_by_no_number(message: &Message, number: u64, due: u64) -> bool {
+    match message.find(MSG_TYPE) {
+        Some("2" | "5") => number > due,
+        Some("4") => message.find(GAP_FILL_FLAG) != Some("Y"),
+        Some("A") => number == 1 && message.find(RESET_SEQ_NUM_FLAG) == Some("Y"),
+        _ => false,
     }
 }

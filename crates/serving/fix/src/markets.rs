@@ -5,7 +5,7 @@ use crate::outgoing::Outgoing;
 use crate::tags::*;
 use foldhash::HashMap;
 use hotfix_message::message::Message;
-use kestrel_types::{MarketId, MarketInfo, Side, Ticks, decimal::Scale};
+use kestrel_types::{MarketId, MarketInfo, Side, Ticks, TimeInForce, decimal::Scale};
 
 /// The most that one lot may be worth, in atoms.
 const LOT_VALUE_MAX: u64 = 10_u64.pow(14);
@@ -22,6 +22,11 @@ impl Market {
     /// The limit of an order that has none. The venue's price band still stops it.
     pub fn any_price(&self, side: Side) -> Ticks {
         if side == Side::Buy { self.price_max } else { Ticks(1) }
+    }
+
+    /// Whether an order's price is a limit, and not [any price](Self::any_price).
+    pub fn is_limit(&self, side: Side, tif: TimeInForce, price: Ticks) -> bool {
+        !(tif.is_immediate() && price == self.any_price(side))
     }
 }
 

@@ -21,6 +21,7 @@ pub enum Fault {
     Value = 5,
     Format = 6,
     CompId = 9,
+    SendingTime = 10,
     MessageType = 11,
     Repeated = 13,
     GroupOrder = 15,
@@ -51,7 +52,7 @@ impl Fault {
     }
 }
 
-/// A message, or an entry of one of its groups. All its values are UTF-8.
+/// A message, or an entry of one of its groups. All the values that are read are UTF-8.
 pub trait Fields {
     fn part_with(&self, tag: Tag) -> &FieldMap;
 

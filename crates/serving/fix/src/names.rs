@@ -5,7 +5,7 @@
 
 use crate::message::{Fault, Fields, Result};
 use crate::tags::Tag;
-use kestrel_types::{ClientOrderId, OrderTag};
+use kestrel_types::{ClientOrderId, GivenName, OrderTag};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// The top bits of such a client id. It stays a positive `long` in Java.
@@ -54,6 +54,17 @@ impl Name {
         };
         (Self::of(&text) == Some(self)).then_some(text)
     }
+}
+
+impl From<Name> for GivenName {
+    fn from(Name { id, tag }: Name) -> Self {
+        Self { id, tag }
+    }
+}
+
+/// Whether a `ClOrdID` can stand for this client id.
+pub fn is_given(id: ClientOrderId) -> bool {
+    id.0 & !ID_BITS == MARK
 }
 
 /// The `ClOrdID` of any order.

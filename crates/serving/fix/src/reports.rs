@@ -12,6 +12,7 @@ pub const NO_ORDER: &str = "NONE";
 /// The `Side` of an order that the archive no longer tells.
 pub const UNDISCLOSED: &str = "7";
 pub const STATUS: &str = "I";
+const RESTATED: &str = "D";
 pub const REJECTED: &str = "8";
 /// The decimal places of an `AvgPx`, and those of a tick in which it is reckoned.
 const MEAN_PLACES: u32 = 8;
@@ -53,7 +54,7 @@ pub fn exec_type(event: &Event) -> Option<&'static str> {
         }
         Event::Cancelled { .. } | Event::Removed { .. } => "4",
         Event::Replaced { .. } => "5",
-        Event::Triggered { .. } => "D",
+        Event::Triggered { .. } => RESTATED,
         Event::Filled(_) => "F",
         _ => return None,
     })
@@ -74,6 +75,9 @@ pub fn of_no_order(account: AccountId, exec_type: &str, status: &str) -> Outgoin
 pub fn of_order(account: AccountId, exec_type: &str, order: &Known, market: &Market) -> Outgoing {
     let story = &order.story;
     let open = if story.fate.is_live() { story.lots } else { Lots::ZERO };
+    // An order for the whole position has no size until it fires.
+    let size =
+        |lots: Lots| market.sizes.text(if lots == Lots::WHOLE_POSITION { 0 } else { lots.0 }, 0);
     let mut report = (Outgoing::new("8").with(ORDER_ID, story.id.0))
         .with(CL_ORD_ID, order.name())
         .with(EXEC_TYPE, exec_type)
@@ -81,10 +85,11 @@ pub fn of_order(account: AccountId, exec_type: &str, order: &Known, market: &Mar
         .with(ACCOUNT, u64::from(account.0))
         .with(SYMBOL, &*market.name)
         .with(SIDE, story.terms.map_or(UNDISCLOSED, |it| side(it.side)))
-        .with(ORDER_QTY, market.sizes.text(order.size().0, 0))
-        .with(LEAVES_QTY, market.sizes.text(open.0, 0))
+        .with(ORDER_QTY, size(order.size()))
+        .with(LEAVES_QTY, size(open))
         .with(CUM_QTY, market.sizes.text(order.filled().0, 0))
         .with(AVG_PX, Scale::places(MEAN_PLACES).text(mean_price(order, market).unwrap_or(0), 0))
+        .with_any(EXEC_RESTATEMENT_REASON, (exec_type == RESTATED).then_some("99"))
         .with_any(TRANSACT_TIME, story.changed.map(|it| timestamp(it.1)));
     story.terms.inspect(|terms| add_terms(&mut report, terms, market));
     match story.fate {
@@ -104,7 +109,7 @@ fn mean_price(order: &Known, market: &Market) -> Option<i128> {
 }
 
 fn add_terms(report: &mut Outgoing, terms: &OrderTerms, market: &Market) {
-    let has_limit = !(terms.tif.is_immediate() && terms.price == market.any_price(terms.side));
+    let has_limit = market.is_limit(terms.side, terms.tif, terms.price);
     let (kind, level) = match (terms.extras.trigger, has_limit) {
         (None, false) => ("1", None),
         (None, true) => ("2", None),

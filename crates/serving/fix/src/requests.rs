@@ -56,7 +56,7 @@ pub fn order(message: &Message, name: Name, markets: &Markets) -> Result<(Order,
         return Err(Fault::Value.of(EXEC_INST, "only an order that can rest can be post-only"));
     } else if trigger.is_none() && message.find(STOP_PX).is_some() {
         return Err(Fault::Value.of(STOP_PX, "this OrdType has no trigger"));
-    } else if lots > Lots::WHOLE_POSITION {
+    } else if lots >= Lots::WHOLE_POSITION {
         return Err(Fault::Unusable.of(ORDER_QTY, "it is out of range"));
     }
     let trigger = trigger.map(|kind| price(STOP_PX).map(kind)).transpose()?;

@@ -1,17 +1,19 @@
 //! A session that has logged on, without sockets or clocks.
 
 use crate::cursor::{Cursor, Position};
-use crate::desk::{Desk, Office, Progress, Searched, Terms};
-use crate::follower::{Follower, Line, Purpose, Step};
-use crate::known::{Known, KnownOrders};
+use crate::desk::{Desk, Office, Progress, Terms};
+use crate::follower::{Follower, Line, Step};
+use crate::known::{Alias, KnownOrders};
 use crate::link::Link;
 use crate::message::{Fault, Fields};
 use crate::outgoing::Outgoing;
-use crate::{frames, markets::Markets, tags::*};
+use crate::questions::{Answered, Purpose};
+use crate::{frames, markets::Markets, names, tags::*};
 use hotfix_message::message::Message;
-use kestrel_types::client_wire::{Doubt, FromGateway, ReadError, ToGateway};
+use kestrel_types::client_wire::{Doubt, FromGateway, Goodbye, ToGateway, Updates};
 use kestrel_types::{
-    AccountId, BlockHead, Event, Millis, Orders, Query, QueryError, Reply, StreamItem, UpdateSeq,
+    AccountId, BlockHead, Event, Millis, Orders, Query, Reply, Rules, Stories, StreamItem,
+    UpdateSeq,
 };
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -22,9 +24,10 @@ pub const MESSAGE_BYTES_MAX: usize = 256 << 10;
 const BACKLOG_BYTES_MAX: usize = 256 << 10;
 /// The events that one turn words, which takes about half a millisecond.
 const STEPS_PER_TURN: usize = 128;
-/// Events are taken from a line only while fewer wait, unless a reply is behind them.
+/// Events are taken from a line only while fewer wait.
 const STEPS_AHEAD: usize = 4_096;
-const STEPS_MAX: usize = 1 << 20;
+/// So much input is read beyond a request that waits, so that one query serves the next thousand too.
+const INPUT_AHEAD_BYTES: usize = 256 << 10;
 /// What [`Link::spent`] may come to in a tick, which is about 2% of a core. The client is then not read.
 const SPENT_PER_TICK: usize = 2_000;
 const TICK_MAX: Duration = Duration::from_millis(500);
@@ -33,8 +36,8 @@ const OUTAGE_MAX: Duration = Duration::from_secs(3);
 /// How long a client's logout waits for the answers to its requests.
 const FAREWELL_MAX: Duration = Duration::from_secs(5);
 
-/// Opens the line of an account, from after an update.
-pub type OpenLine = Box<dyn FnMut(AccountId, UpdateSeq) -> Box<dyn Line> + Send>;
+/// Opens a line of an account.
+pub type OpenLine = Box<dyn FnMut(AccountId, Updates) -> Box<dyn Line> + Send>;
 
 /// Where an account's reports begin.
 pub struct Start {
@@ -61,6 +64,8 @@ pub struct Opening {
 
 pub struct Session {
     pub link: Link,
+    /// Those in force, as of the last tick.
+    pub rules: Rules,
     markets: Markets,
     /// Emptied at the session's end, which is the end of its lease.
     followers: Vec<Follower>,
@@ -70,6 +75,8 @@ pub struct Session {
     time: Millis,
     desk: Option<Desk>,
     input: Vec<u8>,
+    /// Whether the client has closed its end. What it sent before still runs.
+    has_hung_up: bool,
     /// A request that cannot be acted on yet, and its bytes.
     waiting: Option<(Message, Vec<u8>)>,
     /// Whether the markets have been read for that.
@@ -80,13 +87,19 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(opening: Opening, mut open_line: OpenLine, input: Vec<u8>) -> Self {
+    pub fn new(opening: Opening, rules: Rules, mut open_line: OpenLine, input: Vec<u8>) -> Self {
         let Opening { link, welcome, markets, starts, time, terms } = opening;
         let follow = |it: Start| {
-            Follower::new(it.account, open_line(it.account, it.after), it.told, it.orders)
+            Follower::new(
+                it.account,
+                open_line(it.account, Updates::After(it.after)),
+                it.told,
+                it.orders,
+            )
         };
         let mut this = Self {
             link,
+            rules,
             markets,
             followers: starts.into_iter().map(follow).collect(),
             open_line,
@@ -94,6 +107,7 @@ impl Session {
             time,
             desk: terms.map(Desk::new),
             input,
+            has_hung_up: false,
             waiting: None,
             are_markets_fresh: false,
             has_heard_venue: false,
@@ -127,7 +141,15 @@ impl Session {
         if self.is_opening() { &[] } else { self.link.unwritten() }
     }
 
+    /// Whether its socket is to be read.
     pub fn takes_input(&self) -> bool {
+        let is_over = self.link.is_ended() || self.link.leaving_since.is_some() || self.has_hung_up;
+        let has_room = self.takes_messages() || self.input.len() < INPUT_AHEAD_BYTES;
+        has_room && !(is_over || self.is_opening())
+    }
+
+    /// Whether the next message can be acted on.
+    fn takes_messages(&self) -> bool {
         let is_over = self.link.is_ended() || self.link.leaving_since.is_some();
         let is_spent = self.link.spent >= SPENT_PER_TICK;
         let is_held_up = self.is_opening() || self.waiting.is_some() || self.is_backlogged();
@@ -136,7 +158,7 @@ impl Session {
 
     pub fn end(&mut self, why: impl std::fmt::Display) {
         self.link.log_out(why);
-        self.followers.clear();
+        self.flush();
     }
 
     pub fn receive(&mut self, bytes: &[u8]) {
@@ -144,8 +166,17 @@ impl Session {
         self.read_input();
     }
 
+    /// No more input will come.
+    pub fn hang_up(&mut self) {
+        self.has_hung_up = true;
+        self.read_input();
+    }
+
     /// Passes on what has been read, in one piece.
     pub fn flush(&mut self) {
+        if let (Some(desk), Some(follower)) = (&mut self.desk, self.followers.first_mut()) {
+            desk.ask_ahead(follower, &self.input);
+        }
         self.followers.iter_mut().for_each(Follower::flush);
         if self.link.is_ended() {
             self.followers.clear();
@@ -155,10 +186,13 @@ impl Session {
     fn read_input(&mut self) {
         let mut read = 0;
         self.serve_request();
-        while self.takes_input() {
+        while self.takes_messages() {
             match frames::first(&self.input[read..], MESSAGE_BYTES_MAX) {
                 Err(flaw) => self.link.give_up(&flaw),
-                Ok(None) => break,
+                Ok(None) => {
+                    self.note_drained();
+                    break;
+                }
                 Ok(Some(frame)) => {
                     read += frame.len();
                     self.waiting = self.link.hear(frame).map(|it| (it, frame.into()));
@@ -169,16 +203,31 @@ impl Session {
         self.input.drain(..read);
     }
 
+    /// Call it when all input has been acted on.
+    fn note_drained(&mut self) {
+        self.at_desk(|desk, _| desk.forget_searches());
+        if self.has_hung_up {
+            // The gateway would give up the requests of a line that has closed.
+            self.link.leaving_since = Some(self.link.now.instant);
+            self.at_desk(|desk, office| desk.end_lease(office.follower));
+        }
+    }
+
     fn serve_request(&mut self) {
         let (Some((message, frame)), Some(follower)) = (&self.waiting, self.followers.first_mut())
         else {
             return;
         };
-        let office = &mut Office { link: &mut self.link, follower, markets: &self.markets };
+        let office = &mut Office {
+            link: &mut self.link,
+            follower,
+            markets: &self.markets,
+            rules: self.rules,
+        };
         let is_for_markets = message.find(MSG_TYPE) == Some("x");
         let outcome = match &mut self.desk {
             _ if is_for_markets && !self.are_markets_fresh => {
-                return office.follower.ask(Purpose::Markets, Query::Markets);
+                return office.follower.questions.ask(Purpose::Markets, Query::Markets);
             }
             _ if is_for_markets => {
                 office.link.spent += office.markets.count();
@@ -195,7 +244,7 @@ impl Session {
                 if (flaw.tag, flaw.fault) == (SYMBOL.tag, Fault::Unusable)
                     && !self.are_markets_fresh =>
             {
-                return office.follower.ask(Purpose::Markets, Query::Markets);
+                return office.follower.questions.ask(Purpose::Markets, Query::Markets);
             }
             (Err(flaw), Some(desk)) if flaw.fault == Fault::Unusable => {
                 desk.deny_unusable(message, flaw, office)
@@ -204,27 +253,31 @@ impl Session {
             _ => {}
         }
         self.waiting = None;
-        self.desk.iter_mut().for_each(|desk| desk.searched = None);
     }
 
     /// Does a moment's work. Says whether there may be more.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
         let mut left = STEPS_PER_TURN;
         self.turn = (self.turn + 1) % self.followers.len().max(1);
+        (0..self.followers.len()).for_each(|at| self.take_replies(at, cx));
         for at in (self.turn..self.followers.len()).chain(0..self.turn) {
             while left > 0 && !self.link.is_ended() && !self.is_backlogged() && self.step(at, cx) {
                 left -= 1;
             }
         }
+        self.followers.retain(|it| !it.is_shut_out);
         if let (Some(desk), Some(follower)) = (&mut self.desk, self.followers.first_mut()) {
-            desk.renew_lease(follower, self.link.now.instant);
+            desk.renew_lease(follower, &self.link);
         }
         self.read_input();
         if self.link.leaving_since.is_some() && self.waiting_since().is_none() {
             self.link.log_out("goodbye");
         }
         self.flush();
-        left == 0 || self.desk.as_ref().is_some_and(Desk::is_listing) && !self.is_backlogged()
+        let is_asking = self.followers.iter().any(|it| it.questions.is_any_due());
+        left == 0
+            || is_asking
+            || self.desk.as_ref().is_some_and(Desk::is_listing) && !self.is_backlogged()
     }
 
     /// Reports one thing of an account, or takes one message from its line. Says whether there was any.
@@ -239,31 +292,43 @@ impl Session {
         let lacks_market = market.is_some_and(|it| self.markets.get(it).is_none());
         // Only a declined order can name a market that does not exist.
         if lacks_market && !(is_declined && self.are_markets_fresh) {
-            follower.ask(Purpose::Markets, Query::Markets);
+            follower.questions.ask(Purpose::Markets, Query::Markets);
         } else if let Some(step) = follower.next_step() {
             self.tell(at, step);
             return true;
         }
-        if follower.steps.len() >= STEPS_MAX {
-            self.link.log_out("the gateway cannot keep up; log on with your ResumeCursor");
-        } else if follower.steps.len() < STEPS_AHEAD || follower.awaits_reply() {
-            match follower.poll(cx) {
-                Poll::Ready(Ok((head, message))) => self.hear(at, head, message),
-                Poll::Ready(Err(why)) => self.link.log_out(why),
-                Poll::Pending => return false,
-            }
-            return true;
+        if follower.steps.len() >= STEPS_AHEAD || follower.is_shut_out {
+            return false;
         }
-        false
+        match follower.poll(cx) {
+            Poll::Ready(Ok((head, message))) => self.hear(at, head, message),
+            // A sub-account that was opened while the client was away may have revoked the key since.
+            Poll::Ready(Err(Goodbye::UnknownKey | Goodbye::Revoked))
+                if at > 0 && !follower.is_welcome =>
+            {
+                follower.is_shut_out = true
+            }
+            Poll::Ready(Err(why)) => self.link.log_out(why),
+            Poll::Pending => return false,
+        }
+        true
     }
 
     fn at_desk<T>(&mut self, work: impl FnOnce(&mut Desk, &mut Office) -> T) -> Option<T> {
         let (desk, follower) = (self.desk.as_mut()?, self.followers.first_mut()?);
-        Some(work(desk, &mut Office { link: &mut self.link, follower, markets: &self.markets }))
+        Some(work(
+            desk,
+            &mut Office {
+                link: &mut self.link,
+                follower,
+                markets: &self.markets,
+                rules: self.rules,
+            },
+        ))
     }
 
     fn tell(&mut self, at: usize, step: Step) {
-        let former_name = self.at_desk(|desk, office| desk.rename(&step, office)).flatten();
+        let former_name = self.rename(at, &step);
         let follower = &mut self.followers[at];
         let (report, is_news) =
             (follower.report(&step, &self.markets), step.position > follower.told);
@@ -277,9 +342,25 @@ impl Session {
             && self.followers.iter().all(|it| it.account != account)
         {
             let (after, orders) = (UpdateSeq(0), KnownOrders::default());
-            let line = (self.open_line)(account, after);
+            let line = (self.open_line)(account, Updates::After(after));
             self.followers.push(Follower::new(account, line, Position::end_of(after), orders));
         }
+    }
+
+    /// If an event answers a FIX cancel or replace, its order takes that request's name. Gives the name that it had.
+    fn rename(&mut self, at: usize, step: &Step) -> Option<String> {
+        let (Event::Cancelled { client_id: order, .. } | Event::Replaced { client_id: order, .. }) =
+            step.event
+        else {
+            return None;
+        };
+        let request = self.desk.as_ref().and_then(|it| it.change_behind(step));
+        let stated = |tag| request.and_then(|it| frames::glimpse(it, tag)).map(String::from);
+        let told = step.name.as_ref().map(|it| names::spelled(it.id, Some(it.tag)));
+        let (alias, name) =
+            (Alias { order, update: step.position.update }, told.or_else(|| stated(CL_ORD_ID))?);
+        let former = self.followers[at].orders.rename(alias, name);
+        stated(ORIG_CL_ORD_ID).or(former)
     }
 
     fn send_with_cursor(&mut self, message: Outgoing) {
@@ -308,35 +389,36 @@ impl Session {
                     self.link.log_out("this gateway does not reach the venue; try another");
                 }
             }
-            FromGateway::Reply { id, result } => self.take_reply(at, id, *result),
             FromGateway::Ended { why, .. } => self.link.log_out(why),
             _ => {}
         }
     }
 
-    fn take_reply(&mut self, at: usize, id: u64, result: Result<(BlockHead, Reply), ReadError>) {
-        let follower = &mut self.followers[at];
-        let (head, reply) = match result {
-            Ok(reply) => reply,
-            Err(ReadError::Query(QueryError::Busy | QueryError::Unavailable)) => {
-                return follower.put_off(id);
+    fn take_replies(&mut self, at: usize, cx: &mut Context) {
+        while !self.link.is_ended() {
+            let Follower { account, questions, .. } = &mut self.followers[at];
+            match questions.poll(cx, || (self.open_line)(*account, Updates::AnswersOnly)) {
+                Poll::Ready(Ok(answered)) => self.take_reply(at, answered),
+                Poll::Ready(Err(why)) => self.link.log_out(why),
+                Poll::Pending => return,
             }
-            Err(why) => return self.link.log_out(why),
-        };
-        match (follower.answered(id), reply) {
-            (_, Reply::Markets(listed)) => {
+        }
+    }
+
+    fn take_reply(&mut self, at: usize, Answered { purpose, query, reply }: Answered) {
+        // An archive that does not answer is one that has nothing.
+        let nothing = Stories { orders: Vec::new(), since: Some(self.link.now.wall), next: None };
+        match (query, reply.unwrap_or((BlockHead::default(), Reply::Stories(nothing)))) {
+            (_, (_, Reply::Markets(listed))) => {
                 (self.markets, self.are_markets_fresh) = (Markets::new(listed), true)
             }
-            (Some(Query::Stories { orders: Orders::AsOf(asked), .. }), Reply::Stories(found)) => {
-                follower.take_stories(&asked, &found.orders)
-            }
-            (_, Reply::Stories(found)) => {
-                let story = found.orders.first().copied().flatten();
-                if let Some(story) = story.filter(|it| follower.orders.get(it.id).is_none()) {
-                    follower.orders.put(Known::new(story, Some(head.id)));
+            (Query::Stories { orders: Orders::AsOf(asked), .. }, (head, Reply::Stories(found))) => {
+                match &mut self.desk {
+                    Some(desk) if purpose == Purpose::Named => {
+                        desk.take_found(&asked, head.id, found)
+                    }
+                    _ => self.followers[at].take_stories(&asked, &found.orders),
                 }
-                let since = found.since.filter(|_| story.is_none());
-                self.desk.iter_mut().for_each(|desk| desk.searched = Some(Searched { since }));
             }
             _ => {}
         }
@@ -346,7 +428,7 @@ impl Session {
     pub fn tick(&mut self) {
         let now = self.link.now.instant;
         self.are_markets_fresh = false;
-        if !self.takes_input() {
+        if !self.takes_messages() {
             self.link.excuse();
         }
         self.link.spent = self.link.spent.saturating_sub(SPENT_PER_TICK);
@@ -360,7 +442,7 @@ impl Session {
         if let Some(follower) = self.followers.first_mut().filter(|_| is_quiet) {
             follower.send(&ToGateway::Ping);
         }
-        self.followers.iter_mut().for_each(Follower::ask_again);
+        self.followers.iter_mut().for_each(|it| it.questions.ask_again());
         self.flush();
     }
 }

@@ -20,6 +20,9 @@ pub trait Codec: Send {
     /// What it is ready for.
     fn phase(&self) -> Phase;
 
+    /// The input that it is about to receive came at this time or later. See [`Pulse`](crate::Pulse).
+    fn hear(&mut self, as_of: Instant);
+
     /// Reads some messages, and acts on them. Says whether it stopped before `input` was empty.
     ///
     /// From `busy_from` on, the loop has no time for dear work, such as checking a signature.

@@ -24,6 +24,7 @@ mod natives;
 mod newcomers;
 mod pipe;
 mod pressure;
+mod pulse;
 mod seats;
 mod shard_thread;
 mod shared;
@@ -39,6 +40,7 @@ pub use kestrel_gateway_core::{
     Counters, Full, Group, Latencies, Lines, Party, Share, Shares, Stats, network_of,
 };
 pub use line::{Line, LineLogon};
+pub use pulse::Pulse;
 pub use seats::Place as HttpConnection;
 
 use anyhow::{Context, Result};

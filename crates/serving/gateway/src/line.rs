@@ -19,8 +19,8 @@ pub struct LineLogon {
     pub key: [u8; 32],
     /// The session of its requests.
     pub session: SessionId,
-    /// It follows the account's updates after this one.
-    pub after: UpdateSeq,
+    /// Which of the account's updates it follows.
+    pub updates: Updates,
 }
 
 /// It has a native client's rights, limits and lease, and dropping it is that client's disconnect.
@@ -37,6 +37,11 @@ impl Handle {
         self.send(LocalInput::Line { logon, output: Output::Stream(inlet), conn: conn.clone() });
         Line { handle: self.clone(), conn, pipe }
     }
+
+    /// Ends the lease of a session that has got no line, as dropping one would. It waits through any outage.
+    pub fn say_farewell(&self, last_request: (KeyInfo, SessionId, u64)) {
+        self.send(LocalInput::Farewell(last_request));
+    }
 }
 
 impl Line {
@@ -44,6 +49,11 @@ impl Line {
     pub fn send(&self, frames: Vec<u8>) {
         let conn = *self.conn.get().expect("it has been welcomed");
         self.handle.send(LocalInput::Frames(conn, frames));
+    }
+
+    /// Ends its lease as dropping it would, while its requests still run.
+    pub fn end_lease(&self) {
+        self.handle.send(LocalInput::EndLease(*self.conn.get().expect("it has been welcomed")));
     }
 
     /// The next message, and the block that the last item was of. A goodbye is final.

@@ -3,7 +3,7 @@
 
 use crate::{LineLogon, handle::TIMEOUT, pipe::Inlet};
 use kestrel_gateway_core::{ConnId, Party, Shard};
-use kestrel_types::{AccountId, KeyInfo, Op, SessionId, client_wire::Updates};
+use kestrel_types::{AccountId, KeyInfo, Op, SessionId};
 use slotmap::SecondaryMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -29,8 +29,12 @@ pub(crate) enum LocalInput {
     Line { logon: LineLogon, output: Output, conn: Arc<OnceLock<ConnId>> },
     /// What a line sends.
     Frames(ConnId, Vec<u8>),
+    /// The end of a line's lease.
+    EndLease(ConnId),
     /// A line's end.
     Close(Arc<OnceLock<ConnId>>),
+    /// The end of a session's lease, after its request of this number.
+    Farewell((KeyInfo, SessionId, u64)),
     /// The account's requests draw on this master's share.
     SubAccount { account: AccountId, master: AccountId },
 }
@@ -83,16 +87,17 @@ impl Locals {
                 self.lives.insert(conn, life);
             }
             LocalInput::Line {
-                logon: LineLogon { account, key, session, after },
+                logon: LineLogon { account, key, session, updates },
                 output,
                 conn,
             } => {
-                let open =
-                    || shard.connect_proved(now, (account, key), session, Updates::After(after));
+                let open = || shard.connect_proved(now, (account, key), session, updates);
                 self.outputs.insert(*conn.get_or_init(open), output);
             }
             LocalInput::Frames(conn, frames) => shard.receive(now, conn, &frames),
             LocalInput::Close(conn) => self.end(shard, *conn.get().expect("it was opened first")),
+            LocalInput::EndLease(conn) => shard.say_farewell(conn),
+            LocalInput::Farewell(id) => shard.say_farewell_of(id),
             LocalInput::SubAccount { account, master } => shard.note_customer(account, master),
         }
     }

@@ -93,6 +93,21 @@ impl Model {
                 exchange.replace_lease(who, request.id, *session);
             }
             Op::Disconnect { session, seq } => exchange.disconnect(who, request.id, *session, *seq),
+            Op::Name(naming) => {
+                let result = match (&request.ops[..], **naming) {
+                    ([Op::Place { .. }, _], Naming::First(_)) => Event::Done,
+                    (
+                        [
+                            Op::Cancel(OrderRef::Id(_))
+                            | Op::Replace { order: OrderRef::Id(_), .. },
+                            _,
+                        ],
+                        Naming::Later(name),
+                    ) => Event::Named(name.into()),
+                    _ => return Err(Reject::NotPermitted),
+                };
+                exchange.tell(who, result);
+            }
             Op::ReserveMemory { deployer, bytes } => self.now.reserve(who, *deployer, *bytes)?,
             Op::Admin(admin) if let Admin::Amend(amendment) = **admin => {
                 let action = Op::Admin(exchange.amended(amendment)?.into());

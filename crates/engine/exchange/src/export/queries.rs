@@ -190,6 +190,11 @@ impl Engine {
         })
     }
 
+    /// What a live order has traded, through every replace.
+    pub fn traded_by(&self, account: AccountId, id: ClientOrderId) -> Lots {
+        self.find_named(account, id).map_or(Lots::ZERO, |slot| self.books.get(slot).filled)
+    }
+
     /// One live order.
     pub fn order(&self, account: AccountId, order: &OrderRef) -> Option<OrderInfo> {
         self.find_order(account, order).map(|slot| self.order_info(slot))

@@ -108,6 +108,7 @@ impl Frozen {
             | Op::Permit { .. }
             | Op::OpenSubAccount(_)
             | Op::VetoRecovery
+            | Op::Name(_)
             | Op::ApproveAgent(_)
             | Op::SetFirmLimits { .. }
             | Op::ExpireCall { .. } => Err(Reject::NotPermitted),

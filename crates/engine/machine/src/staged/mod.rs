@@ -117,18 +117,14 @@ impl Machine {
         let shared =
             &Shared { requests, ops, admitting, allowances, slow, markets, last_id, names };
         let state = sessions.iter_mut().zip(self.streams.iter_mut()).zip(self.leases.iter_mut());
+        let state = state.zip(self.names.iter_mut());
         let outputs = to.events.iter_mut().zip(to.answers.iter_mut());
-        let runs = self.exchange.acceptors().zip(state).zip(outputs).map(
-            |((exchange, ((sessions, streams), leases)), (events, answers))| ShardRun {
-                shared,
-                exchange,
-                sessions,
-                streams,
-                leases,
-                events,
-                answers,
-            },
-        );
+        let runs =
+            self.exchange.acceptors().zip(state).zip(outputs).map(
+                |((exchange, (((sessions, streams), leases), names)), (events, answers))| {
+                    ShardRun { shared, exchange, sessions, streams, leases, names, events, answers }
+                },
+            );
         let workers = self.workers.for_operations(ops);
         workers.each(runs.zip(sorted.lists.iter()), |(run, list)| run.run(list));
     }

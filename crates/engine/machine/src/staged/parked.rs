@@ -153,6 +153,7 @@ impl Machine {
                     sessions: &mut sessions[account],
                     streams: &mut self.streams[account],
                     leases: &mut self.leases[account],
+                    names: &mut self.names[account],
                     events: &mut events[account],
                     answers: &mut resumed[account],
                 };

@@ -8,6 +8,7 @@ use crate::sessions::{Admission, Admitting, PREFETCH_AHEAD, Sessions};
 use crate::{
     keys::{permits, trades},
     leases::{Leases, Standing},
+    names::{NameBook, renames},
     numbering::{Ids, Numbering, succession},
     streams::ShardStreams,
 };
@@ -87,6 +88,7 @@ pub(super) struct ShardRun<'a> {
     pub sessions: &'a mut Sessions,
     pub streams: &'a mut ShardStreams,
     pub leases: &'a mut Leases,
+    pub names: &'a mut NameBook,
     pub events: &'a mut Output,
     pub answers: &'a mut Answers,
 }
@@ -169,7 +171,8 @@ impl ShardRun<'_> {
             && trades(role)
             && standing == Standing::Usual
             && is_live(request, admitting.rules, admitting.now)
-            && !self.exchange.owes(account);
+            && !self.exchange.owes(account)
+            && !renames(request);
         let is_set_aside = is_usual && self.set_call_aside(request, role);
         if is_usual && !is_set_aside {
             let ids = is_address.then(|| self.shared.ids_for(start, due));
@@ -226,6 +229,10 @@ impl ShardRun<'_> {
                 && admitting.rules.ties_actions_to_leases()
             {
                 self.events.events.push((account, Event::Done));
+            } else if let Op::Name(_) = op
+                && let Ok(result) = self.names.take(request, admitting.now)
+            {
+                self.events.events.push((account, result));
             } else if let Op::CancelOnDisconnect(lease) = op
                 && self.leases.has_room_for(request, lease.as_deref(), markets)
                 && self.leases.set(request, lease.as_deref(), markets, admitting.now).is_ok()

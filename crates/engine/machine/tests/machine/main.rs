@@ -22,6 +22,7 @@ mod makers;
 mod memory;
 mod modifies;
 mod movements;
+mod names;
 mod nonces;
 mod operators;
 mod owned_history;

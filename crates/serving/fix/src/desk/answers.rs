@@ -5,7 +5,7 @@ use crate::follower::Step;
 use crate::message::{Fields, Flaw};
 use crate::outgoing::Outgoing;
 use crate::reports::{self, NO_ORDER, REJECTED, UNDISCLOSED};
-use crate::{frames, known::Known, markets::Markets, tags::*};
+use crate::{frames, known::Known, tags::*};
 use hotfix_message::message::Message;
 use kestrel_types::client_wire::Refusal;
 use kestrel_types::{Event, MarketId, Reject};
@@ -23,7 +23,7 @@ pub enum Denial {
     Unusable(Flaw),
     #[error("ClOrdID (11): it has been used")]
     Duplicate,
-    #[error("no such order is live; after a reconnect, name a replaced order by its OrderID (37)")]
+    #[error("no such order is live")]
     Gone,
     #[error("it has not run now, but the archive is too short to tell whether it ran before")]
     TooOld,
@@ -47,18 +47,21 @@ impl Quoting {
         Self { markets: markets.into_iter(), market, changes_left, is_any_set, complaints }
     }
 
-    fn take(&mut self, result: &Event, markets: &Markets) {
+    fn take(&mut self, result: &Event, office: &Office) {
         match self.changes_left.checked_sub(1) {
             Some(left) => self.changes_left = left,
             None => self.market = self.markets.next().unwrap_or(self.market),
         }
-        match (result, markets.get(self.market)) {
+        match (result, office.markets.get(self.market)) {
             (Event::Quoted { kept, changes }, _) => {
                 self.changes_left = *changes;
                 self.is_any_set |= *kept > 0;
             }
             (Event::Placed { .. } | Event::Replaced { .. }, _) => self.is_any_set = true,
-            (Event::Rejected { reason, .. }, Some(market)) => {
+            (Event::Rejected { client_id, reason }, Some(market)) => {
+                // A quote whose change is rejected stands as it was.
+                let quote = client_id.and_then(|id| office.follower.orders.get(id));
+                self.is_any_set |= quote.is_some_and(|it| it.story.fate.is_live());
                 self.complaints.push(format!("{}: {reason}", market.name));
                 self.complaints.dedup();
             }
@@ -74,24 +77,10 @@ impl Desk {
         Some(step.cause.filter(|it| (it.key, it.session) == (fence.key, fence.session))?.seq)
     }
 
-    /// Call it before an event is reported. If that answers a cancel or a replace, it gives the order that
-    /// request's name, and returns the name that it had.
-    pub fn rename(&mut self, step: &Step, office: &mut Office) -> Option<String> {
-        let (Event::Cancelled { client_id, .. } | Event::Replaced { client_id, .. }) = step.event
-        else {
-            return None;
-        };
-        let Pending { kind: Kind::Change { .. }, frame, .. } =
-            self.pending.get(&self.seq_of(step)?)?
-        else {
-            return None;
-        };
-        let orders = &mut office.follower.orders;
-        let old = frames::glimpse(frame, ORIG_CL_ORD_ID)
-            .map(String::from)
-            .or_else(|| orders.get(client_id).map(Known::name));
-        orders.rename(client_id, frames::glimpse(frame, CL_ORD_ID)?);
-        old
+    /// The bytes of the cancel or the replace that an event is of, if this connection has sent that.
+    pub fn change_behind(&self, step: &Step) -> Option<&[u8]> {
+        let pending = self.pending.get(&self.seq_of(step)?)?;
+        matches!(pending.kind, Kind::Change { .. }).then_some(&pending.frame)
     }
 
     /// Call it after an event is reported.
@@ -99,20 +88,23 @@ impl Desk {
         let Some(seq) = self.seq_of(step) else { return };
         if seq > self.last_seq {
             return office.link.log_out(ELSEWHERE);
-        } else if self.renewal.0.take_if(|it| *it == seq).is_some()
-            && let Event::Rejected { reason, .. } = step.event
-        {
-            return office.link.log_out(format_args!("the lease cannot be renewed: {reason}"));
         }
-        let Some(pending) = self.pending.get_mut(&seq) else { return };
-        match (&mut pending.kind, &step.event) {
-            (Kind::Quote(quoting), result) if result.is_result() => {
-                quoting.take(result, office.markets)
+        let Some(pending) = self.pending.get_mut(&seq) else {
+            if let Event::Rejected { reason, .. } = step.event {
+                office.link.log_out(format_args!("the lease cannot be renewed: {reason}"));
             }
+            return;
+        };
+        match (&mut pending.kind, &step.event) {
+            (Kind::Quote(quoting), result) if result.is_result() => quoting.take(result, office),
+            // Its name has been turned down with it.
+            _ if pending.is_declined => {}
             (_, Event::Rejected { reason, .. }) => pending.denial = Some(Denial::Rejected(*reason)),
             (_, Event::Gone(_)) => pending.denial = Some(Denial::Gone),
             // That has had its report.
-            (Kind::New(..), Event::Declined { .. }) => pending.denial = None,
+            (Kind::New(..), Event::Declined { .. }) => {
+                (pending.denial, pending.is_declined) = (None, true)
+            }
             _ => {}
         }
         if step.ends_request {
@@ -121,7 +113,6 @@ impl Desk {
     }
 
     pub fn refused(&mut self, seq: u64, why: Refusal, office: &mut Office) {
-        self.renewal.0.take_if(|it| *it == seq);
         self.finish(seq, Some(Denial::Refused(why)), office);
         if why == Refusal::Superseded {
             office.link.log_out(ELSEWHERE);

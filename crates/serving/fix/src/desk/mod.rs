@@ -1,24 +1,26 @@
 //! Order entry: each of the client's requests becomes one native request, and waits here for its answer.
 //!
 //! An order that is sent again runs once. The logon has fenced every earlier connection, so whatever those sent has
-//! either run, and is in the venue's stories, or never will.
+//! either run or never will. If neither the state nor the archive can tell which, the order is refused.
 
 mod answers;
+mod search;
 mod status;
 
-use crate::follower::{Follower, Purpose};
 use crate::markets::{Market, Markets};
 use crate::message::{Fault, Fields, Result};
 use crate::names::{self, Name};
+use crate::{follower::Follower, known::Alias};
 use crate::{frames, link::Link, reports, requests, tags::*};
 use answers::Denial;
 use foldhash::HashMap;
 use hotfix_message::message::Message;
 use kestrel_types::client_wire::ToGateway;
 use kestrel_types::{
-    ClientOrderId, Lease, MarketId, Millis, Op, Order, OrderExtras, OrderRef, OrderTerms, Orders,
-    Query, RequestId, Side, Trigger, UpdateSeq,
+    CLOCK_SKEW_MAX, ClientOrderId, Lease, MarketId, Millis, Naming, Op, Order, OrderExtras,
+    OrderRef, OrderTerms, RequestId, Rules, Side, Trigger, UpdateSeq,
 };
+use search::Searched;
 use std::{collections::BTreeMap, mem::discriminant, time::Duration, time::Instant};
 
 /// With this much of its requests unanswered, a client is not read. It is about 10,000 orders.
@@ -29,9 +31,9 @@ const QUOTE_MARK: u64 = 6 << 60;
 /// What the logon has settled.
 #[derive(Clone)]
 pub struct Terms {
-    /// The request that fenced the earlier connections.
+    /// Its last request.
     pub fence: RequestId,
-    /// The update that answered it.
+    /// The update after which nothing of an earlier connection can run.
     pub fenced_at: UpdateSeq,
     pub lease: Option<Lease>,
     /// Keeps apart the ids that connections make up.
@@ -43,6 +45,14 @@ pub struct Office<'a> {
     pub link: &'a mut Link,
     pub follower: &'a mut Follower,
     pub markets: &'a Markets,
+    pub rules: Rules,
+}
+
+impl Office<'_> {
+    /// The operations of a request that has a `ClOrdID`.
+    fn named(&self, op: Op, naming: Naming) -> Vec<Op> {
+        [op].into_iter().chain(self.rules.keeps_names().then(|| Op::Name(naming.into()))).collect()
+    }
 }
 
 /// Whether a message has been dealt with.
@@ -53,10 +63,9 @@ pub enum Progress {
     Waits,
 }
 
-/// The venue has been asked for the order that the waiting message names.
-pub struct Searched {
-    /// Set if it is not found, and the archive lacks the orders from before this time.
-    pub since: Option<Millis>,
+/// How often a lease is renewed.
+pub fn renewal_gap(lease: &Lease) -> Duration {
+    Duration::from_millis(lease.within.0 / 4)
 }
 
 enum Kind {
@@ -77,6 +86,8 @@ struct Pending {
     since: Instant,
     /// Why the venue has turned it down, until the client is told.
     denial: Option<Denial>,
+    /// Whether the stream has reported its order as rejected.
+    is_declined: bool,
 }
 
 pub struct Desk {
@@ -88,15 +99,15 @@ pub struct Desk {
     names: HashMap<ClientOrderId, u64>,
     next_quote: u64,
     denials: u64,
-    /// The renewal of the lease that is under way, and when the next is due.
-    renewal: (Option<u64>, Option<Instant>),
-    pub searched: Option<Searched>,
+    /// When the next renewal of the lease is due.
+    renewal_due: Option<Instant>,
+    searches: search::Searches,
     listing: Option<status::Listing>,
 }
 
 impl Desk {
     pub fn new(terms: Terms) -> Self {
-        let (pending, pending_bytes, names, denials, renewal, searched, listing) =
+        let (pending, pending_bytes, names, denials, renewal_due, searches, listing) =
             Default::default();
         let (last_seq, next_quote) = (terms.fence.seq, QUOTE_MARK | terms.salt >> 5);
         Self {
@@ -107,8 +118,8 @@ impl Desk {
             names,
             next_quote,
             denials,
-            renewal,
-            searched,
+            renewal_due,
+            searches,
             listing,
         }
     }
@@ -125,24 +136,29 @@ impl Desk {
 
     /// How often its lease is renewed.
     pub fn renewal_gap(&self) -> Option<Duration> {
-        self.terms.lease.as_ref().map(|it| Duration::from_millis(it.within.0 / 4))
+        self.terms.lease.as_ref().map(renewal_gap)
     }
 
     /// The logon took the lease on another connection. Only after a renewal does the line's end end it.
     pub fn awaits_lease(&self) -> bool {
-        self.terms.lease.is_some() && self.renewal.1.is_none()
+        self.terms.lease.is_some() && self.renewal_due.is_none()
     }
 
-    pub fn renew_lease(&mut self, follower: &mut Follower, now: Instant) {
-        let (under_way, due) = self.renewal;
-        let is_due = follower.is_welcome && under_way.is_none() && due.is_none_or(|it| it <= now);
-        if let Some((lease, gap)) =
-            self.terms.lease.clone().zip(self.renewal_gap()).filter(|_| is_due)
-        {
-            let seq = self.submit(follower, [Op::CancelOnDisconnect(Some(lease.into()))]);
+    /// It does not wait for the last renewal's answer, which lies behind all that the client has yet to read.
+    pub fn renew_lease(&mut self, follower: &mut Follower, link: &Link) {
+        let now = link.now.instant;
+        let is_due =
+            follower.is_welcome && self.renewal_due.is_none_or(|it| it <= now && link.is_alive());
+        if let Some(lease) = self.terms.lease.as_ref().filter(|_| is_due).cloned() {
             // The next tick may come a little early.
-            self.renewal = (Some(seq), Some(now + gap * 3 / 4));
+            self.renewal_due = Some(now + renewal_gap(&lease) * 3 / 4);
+            self.submit(follower, [Op::CancelOnDisconnect(Some(lease.into()))]);
         }
+    }
+
+    /// The client has gone.
+    pub fn end_lease(&mut self, follower: &mut Follower) {
+        self.terms.lease.take().inspect(|_| follower.end_lease());
     }
 
     fn submit(&mut self, follower: &mut Follower, ops: impl IntoIterator<Item = Op>) -> u64 {
@@ -182,8 +198,10 @@ impl Desk {
                 self.names.extend(kind.name().zip(Some(seq)));
                 self.pending_bytes += frame.len();
                 let since = office.link.now.instant;
-                self.pending
-                    .insert(seq, Pending { kind, frame: frame.into(), since, denial: None });
+                self.pending.insert(
+                    seq,
+                    Pending { kind, frame: frame.into(), since, denial: None, is_declined: false },
+                );
             }
         }
         Ok(Progress::Done)
@@ -197,48 +215,33 @@ impl Desk {
     ) -> Result<Plan> {
         let name = Name::read(message, CL_ORD_ID)?;
         let (order, extras) = requests::order(message, name, office.markets)?;
-        let orders = &office.follower.orders;
-        let has_run = orders.get(name.id).is_some_and(|it| !it.story.fate.is_refusal());
-        let is_taken =
-            has_run || orders.behind(name.id).is_some() || self.names.contains_key(&name.id);
-        if is_again {
-            let Some(since) = self.search(name.id, OrderRef::Tag(name.tag.into()), office.follower)
-            else {
-                return Ok(Plan::Wait);
-            };
-            let is_known = is_taken || office.follower.orders.get(name.id).is_some();
-            if is_known {
-                return self.tell_status(message, office);
-            }
-            let made = message.time(TRANSACT_TIME)?;
-            if since.is_some_and(|since| made < since + crate::logon::CLOCK_SKEW_MAX) {
-                return Ok(Plan::Deny(Denial::TooOld));
-            }
-        } else if is_taken {
+        let made = message.time(TRANSACT_TIME)?;
+        let (id, follower) = (self.order_behind(name.id, office.follower), &mut *office.follower);
+        let was_taken = id != name.id || follower.orders.was_taken(id);
+        let mut since = None;
+        if is_again || was_taken {
+            let Some(searched) = self.search(id, follower) else { return Ok(Plan::Wait) };
+            Searched { since } = searched;
+        }
+        let (fate, is_pending) =
+            (follower.orders.get(id).map(|it| it.story.fate), self.names.contains_key(&name.id));
+        // It cannot be one of the orders that the archive has dropped if it was made after all of those.
+        let (now, ahead_until) = (office.link.now.wall, &mut follower.orders.ahead_until);
+        let is_ahead = made > now + CLOCK_SKEW_MAX;
+        let is_new = |since: Millis| {
+            made.0.saturating_sub(CLOCK_SKEW_MAX.0) >= since.0 && made > *ahead_until && !is_ahead
+        };
+        if is_again && (fate.is_some() || is_pending) {
+            return self.tell_status(message, office);
+        } else if is_again && (was_taken || !since.is_none_or(is_new)) {
+            return Ok(Plan::Deny(Denial::TooOld));
+        } else if is_pending || fate.map_or(was_taken, |it| !it.is_refusal() || id != name.id) {
             return Ok(Plan::Deny(Denial::Duplicate));
+        } else if is_ahead {
+            *ahead_until = made.max(*ahead_until);
         }
-        Ok(Plan::Run(
-            Kind::New(order, extras),
-            vec![Op::Place { order, extras: Some(extras.into()) }],
-        ))
-    }
-
-    /// Has the follower know an order if the venue does. None until it has replied, and then [`Searched::since`].
-    fn search(
-        &mut self,
-        id: ClientOrderId,
-        name: OrderRef,
-        follower: &mut Follower,
-    ) -> Option<Option<Millis>> {
-        let is_known = follower.orders.get(follower.orders.behind(id).unwrap_or(id)).is_some();
-        if is_known || self.names.contains_key(&id) {
-            return Some(None);
-        }
-        if self.searched.is_none() {
-            let query = Query::Stories { account: follower.account, orders: Orders::Named(name) };
-            follower.ask(Purpose::Named, query);
-        }
-        self.searched.as_ref().map(|it| it.since)
+        let place = Op::Place { order, extras: Some(extras.into()) };
+        Ok(Plan::Run(Kind::New(order, extras), office.named(place, Naming::First(made))))
     }
 
     /// The order that a message names by `OrderID`, or else by this field.
@@ -253,10 +256,15 @@ impl Desk {
         }
         let name = names::id_of(message.text(tag)?)
             .map_or_else(|| Name::read(message, tag).map(|it| it.id), Ok)?;
-        Ok(match self.pending_under(name) {
+        Ok(self.order_behind(name, follower))
+    }
+
+    /// The order that has a name, be that its first or a later one.
+    fn order_behind(&self, name: ClientOrderId, follower: &Follower) -> ClientOrderId {
+        match self.pending_under(name) {
             Some(Kind::Change { order, .. }) => *order,
-            _ => follower.orders.behind(name).unwrap_or(name),
-        })
+            _ => follower.orders.behind(name).map_or(name, |it| it.order),
+        }
     }
 
     fn pending_under(&self, name: ClientOrderId) -> Option<&Kind> {
@@ -280,20 +288,33 @@ impl Desk {
     ) -> Result<Plan> {
         let name = Name::read(message, CL_ORD_ID)?;
         let id = self.order_named_in(message, ORIG_CL_ORD_ID, office.follower)?;
+        // Its rejection is to tell how an order has ended.
+        let may_be_old = is_again || office.follower.orders.was_taken(id);
+        if may_be_old && self.search(id, office.follower).is_none() {
+            return Ok(Plan::Wait);
+        }
         let orders = &office.follower.orders;
-        if self.names.contains_key(&name.id) || orders.behind(name.id).is_some() {
+        // A replace that is sent again may be older than one that has run, which must then run again behind it.
+        let is_undone = |it: &Alias| {
+            let is_redone = orders.get(it.order).is_some_and(|it| it.is_redone);
+            is_again && is_redone && it.update <= self.terms.fenced_at
+        };
+        let has_run = orders.behind(name.id).is_some_and(|it| !is_undone(&it));
+        let is_cancel = message.text(MSG_TYPE)? == "F";
+        if self.names.contains_key(&name.id) || has_run && !(is_again && is_cancel) {
             return if is_again {
                 self.tell_status(message, office)
             } else {
                 Ok(Plan::Deny(Denial::Duplicate))
             };
         }
+        let naming = Naming::Later(name.into());
         let kind = Kind::Change { name: name.id, order: id };
-        if message.text(MSG_TYPE)? == "F" {
+        if is_cancel {
             if let Some((market, side)) = self.place_of(id, office.follower) {
                 check_describes(message, office.markets.get(market), side)?;
             }
-            return Ok(Plan::Run(kind, vec![Op::cancel(id)]));
+            return Ok(Plan::Run(kind, office.named(Op::cancel(id), naming)));
         } else if name.id != id && orders.get(name.id).is_some_and(|it| it.story.fate.is_live()) {
             return Ok(Plan::Deny(Denial::Duplicate));
         }
@@ -301,16 +322,17 @@ impl Desk {
         let old = match (self.pending_under(id), orders.get(id).map(|it| it.story)) {
             (Some(Kind::New(order, extras)), _) => Some((*order, extras.trigger)),
             (_, Some(story)) if story.fate.is_live() => story.terms.map(|terms| {
-                let (side, tif, reduce_only) = (terms.side, terms.tif, terms.reduce_only);
+                let OrderTerms { side, price, tif, reduce_only, .. } = terms;
                 let trigger = trigger_to_repeat(terms, extras.trigger);
-                (Order { market: story.market, side, tif, reduce_only, ..new }, trigger)
+                (Order { market: story.market, side, price, tif, reduce_only, ..new }, trigger)
             }),
             _ => None,
         };
         let Some(old) = old else { return Ok(Plan::Deny(Denial::Gone)) };
-        check_unchanged(message, old, (new, extras.trigger))?;
+        check_unchanged(message, old, (new, extras.trigger), office.markets.named_in(message)?)?;
+        office.follower.orders.get_mut(id).into_iter().for_each(|it| it.is_redone |= is_again);
         let (order, price, lots) = (OrderRef::Id(id), new.price, new.lots.in_all());
-        Ok(Plan::Run(kind, vec![Op::Replace { order, price, lots }]))
+        Ok(Plan::Run(kind, office.named(Op::Replace { order, price, lots }, naming)))
     }
 
     fn plan_quotes(
@@ -388,9 +410,12 @@ fn check_unchanged(
     message: &Message,
     old: (Order, Option<Trigger>),
     new: (Order, Option<Trigger>),
+    market: &Market,
 ) -> Result<()> {
     let ((old, old_trigger), (new, new_trigger)) = (old, new);
     let instructions = |it: Order| (it.tif == kestrel_types::TimeInForce::PostOnly, it.reduce_only);
+    let is_take_profit = matches!(old_trigger, Some(Trigger::TakeProfit(_)));
+    let has_limit = |it: Order| market.is_limit(it.side, it.tif, it.price);
     let differences = [
         (SYMBOL, old.market != new.market),
         (SIDE, old.side != new.side),
@@ -398,6 +423,8 @@ fn check_unchanged(
         (EXEC_INST, instructions(old) != instructions(new)),
         (STOP_PX, old_trigger != new_trigger),
         (ORD_TYPE, old_trigger != new_trigger),
+        // A take-profit has one type, with a limit or without. So it may get one.
+        (ORD_TYPE, has_limit(old) != has_limit(new) && (has_limit(old) || !is_take_profit)),
         (ORD_TYPE, !old.tif.is_immediate() && new.tif.is_immediate()),
     ];
     match differences.into_iter().find(|(tag, differs)| *differs && message.find(tag).is_some()) {

@@ -1,12 +1,12 @@
 //! How orders stand, as of the last report that the client has been sent.
 
-use super::{Desk, Kind, Office, Plan, answers::unknown_order};
+use super::{Desk, Kind, Office, Plan, Searched, answers::unknown_order};
 use crate::message::{Fields, Result};
 use crate::outgoing::Outgoing;
 use crate::reports::{self, NO_ORDER, STATUS};
-use crate::{known::Known, names::Name, requests, tags::*};
+use crate::{known::Known, requests, tags::*};
 use hotfix_message::message::Message;
-use kestrel_types::{ClientOrderId, OrderInfo, OrderRef, OrderStory};
+use kestrel_types::{ClientOrderId, OrderInfo, OrderStory};
 
 /// The standard's `ExecID` for a status.
 const NO_EXECUTION: &str = "0";
@@ -49,9 +49,9 @@ impl Desk {
 
     pub(super) fn tell_status(&mut self, message: &Message, office: &mut Office) -> Result<Plan> {
         let id = self.order_named_in(message, CL_ORD_ID, office.follower)?;
-        let name = Name::read(message, CL_ORD_ID).ok().filter(|it| it.id == id);
-        let name = name.map_or(OrderRef::Id(id), |it| OrderRef::Tag(it.tag.into()));
-        let Some(since) = self.search(id, name, office.follower) else { return Ok(Plan::Wait) };
+        let Some(Searched { since }) = self.search(id, office.follower) else {
+            return Ok(Plan::Wait);
+        };
         let report = self.standing_of(id, STATUS, office).unwrap_or_else(|| {
             let text = match since {
                 None => "no such order".into(),

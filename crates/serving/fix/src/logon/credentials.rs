@@ -8,10 +8,7 @@ use crate::{ReadToken, tags::*};
 use ed25519_dalek::{Signature, VerifyingKey};
 use hex::FromHex;
 use hotfix_message::message::Message;
-use kestrel_types::{AccountId, Millis};
-
-/// How far a client's clock may be from the gateway's.
-pub const CLOCK_SKEW_MAX: Millis = Millis(30_000);
+use kestrel_types::{AccountId, CLOCK_SKEW_MAX, Millis};
 
 /// A key whose secret the client has shown that it holds.
 #[derive(Debug, PartialEq, Eq)]

@@ -1,47 +1,43 @@
-//! Makes a connection the only one of its session that can still trade.
+//! Makes a connection the only one of its name that can still trade.
 //!
-//! A key and a `SenderCompID` have one native session, whose id ends in a hash of that name. Each logon runs a
-//! request in it whose number comes from its `SendingTime`. No request runs after a later one of its session, so
-//! nothing of an earlier connection can run from then on, whichever gateway holds it. Nor can the same logon be
-//! used twice.
+//! Each logon opens a native session of its own, whose id is its `SendingTime` and a hash of its `SenderCompID`. A key
+//! opens no id twice, so neither can a logon be used twice. It then ends the name's earlier sessions, and fails if there
+//! is a later one. Of two logons, at least one sees the other, since each looks only after it has opened its own.
 
 use super::{Failure, ask, venue::Venue};
 use crate::message::Fault;
-use crate::{desk::Terms, tags::SENDING_TIME};
-use kestrel_client::ClientError;
+use crate::{desk::Terms, desk::renewal_gap, tags::SENDING_TIME};
+use futures_util::future::try_join_all;
+use kestrel_client::{Ack, ClientError};
 use kestrel_types::client_wire::Refusal;
 use kestrel_types::*;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Room for four million requests in each millisecond until the next logon.
+/// A session's requests are numbered from its time on, since 0.7.0 tells logons apart by that.
 const COUNT_BITS: u32 = 22;
 /// No native client counts this far.
 const SEQ_MIN: u64 = 1 << 60;
+/// No request runs after the one with this number. A restore ends sessions in the same way.
+const ENDED: u64 = u64::MAX;
 
-/// The session of a name, and the number of its last request.
-fn session_of(
-    remembered: &[(SessionId, u64)],
-    name: u64,
-    key: &KeyInfo,
-    now: Millis,
-) -> (SessionId, u64) {
-    // A restore ends a session with the highest number.
-    let is_own = |(id, seq): &&(SessionId, u64)| {
-        SessionId::at(id.time(), name) == *id && (SEQ_MIN..u64::MAX).contains(seq)
-    };
-    let fresh = (SessionId::at(now.max(key.session_floor.time() + Millis(1)), name), 0);
-    remembered.iter().filter(is_own).max_by_key(|it| it.1).copied().unwrap_or(fresh)
+fn stale() -> Failure {
+    Fault::Value.of(SENDING_TIME, "it must be later than that of the session's last logon").into()
 }
 
-/// A lease that a logon has taken, and that no connection has yet. It ends when this is dropped, or each failed
-/// logon would keep the account's quotes up for another term, with nobody there to cancel them.
-struct Unheld<'a, V: Venue>(&'a V, KeyInfo, Option<RequestId>);
+/// A logon's session. If the logon fails, dropping this ends any lease that it may have taken. Else each failed
+/// logon would keep the account's quotes up for another term, and then pull those of a later session.
+struct Opened<'a, V: Venue> {
+    handle: &'a V,
+    key: KeyInfo,
+    /// Its last request.
+    last: RequestId,
+    may_hold_lease: bool,
+}
 
-impl<V: Venue> Drop for Unheld<'_, V> {
+impl<V: Venue> Drop for Opened<'_, V> {
     fn drop(&mut self) {
-        // A later logon has a higher number, so this cannot end that one's lease.
-        if let Some(RequestId { session, seq, .. }) = self.2 {
-            self.0.tell((self.1, session, seq + 1), Op::Disconnect { session, seq });
+        if self.may_hold_lease {
+            self.handle.say_farewell((self.key, self.last.session, self.last.seq));
         }
     }
 }
@@ -50,119 +46,108 @@ impl<V: Venue> Drop for Unheld<'_, V> {
 pub async fn behind_fence<T, F: Future<Output = Result<T, QueryError>>>(
     handle: &impl Venue,
     key: KeyInfo,
-    logon: (&str, Millis),
+    (client, signed_at): (&str, Millis),
     lease: Option<Lease>,
     rest: impl FnOnce(BlockId) -> F,
 ) -> Result<(T, Terms), Failure> {
-    let (block, terms) = fence(handle, key, logon, lease).await?;
-    let mut unheld = Unheld(handle, key, terms.lease.is_some().then_some(terms.fence));
-    let read = rest(block).await?;
-    unheld.2 = None;
-    Ok((read, terms))
+    let (name, salt) = (xxh3_64(client.as_bytes()), rand::random::<u64>());
+    let (session, seq) = (SessionId::at(signed_at, name), signed_at.0 << COUNT_BITS);
+    let last = RequestId { key: key.id, session, seq };
+    let mut own = Opened { handle, key, last, may_hold_lease: false };
+    let block = own.open(salt).await?;
+    let query = Query::Sessions { account: key.account, key: key.id };
+    let (_, remembered) = ask!(handle, block, query, Reply::Sessions)?;
+    let earlier = earlier_sessions(&remembered, name, last).ok_or_else(stale)?;
+    // The new lease comes first, so that the quotes are never without one.
+    let mut fence = own.renew(&lease).await?;
+    if !earlier.is_empty() {
+        try_join_all(earlier.into_iter().map(|session| end(handle, key, session))).await?;
+        fence = own.renew(&lease).await?;
+    }
+    let Ack { head, update } = fence;
+    let read = own.keep_lease(&lease, rest(head.id)).await?;
+    own.may_hold_lease = false;
+    Ok((read, Terms { fence: own.last, fenced_at: update.head.seq, lease, salt }))
 }
 
-/// It also takes the lease, or gives up that of an earlier connection. Gives the block in which it ran.
-async fn fence(
-    handle: &impl Venue,
-    key: KeyInfo,
-    (client, signed_at): (&str, Millis),
-    lease: Option<Lease>,
-) -> Result<(BlockId, Terms), Failure> {
-    let query = Query::Sessions { account: key.account, key: key.id };
-    let (_, remembered) = ask!(handle, BlockId::default(), query, Reply::Sessions)?;
-    let (session, last) = session_of(&remembered, xxh3_64(client.as_bytes()), &key, signed_at);
-    let (seq, salt) = (signed_at.0 << COUNT_BITS, rand::random::<u64>());
-    let stale =
-        || Fault::Value.of(SENDING_TIME, "it must be later than that of the session's last logon");
-    if seq <= last {
-        return Err(stale().into());
+/// The other sessions of a name that can still trade, unless one is of a later logon than this request's.
+fn earlier_sessions(
+    remembered: &[(SessionId, u64)],
+    name: u64,
+    own: RequestId,
+) -> Option<Vec<SessionId>> {
+    let is_namesake = |(id, seq): &&(SessionId, u64)| {
+        SessionId::at(id.time(), name) == *id && *id != own.session && *seq >= SEQ_MIN
+    };
+    let unended = remembered.iter().filter(is_namesake).filter(|it| it.1 != ENDED);
+    unended.map(|&(id, seq)| (seq < own.seq).then_some(id)).collect()
+}
+
+/// Its lease ends too, and leaves the quotes.
+async fn end(handle: &impl Venue, key: KeyInfo, session: SessionId) -> Result<(), Failure> {
+    match handle.submit((key, session, ENDED), &[Op::CancelOnDisconnect(None)]).await {
+        Ok(_) | Err(ClientError::Refused(Refusal::Superseded)) => Ok(()),
+        Err(error) => Err(Failure::Venue(error.to_string())),
     }
-    // A copy of this logon gets the first one's answer, which then has another mark.
-    let mark = OrderRef::Tag(OrderTag(u128::from(salt)).into());
-    let ops = [Op::CancelOnDisconnect(lease.clone().map(Box::new)), Op::Cancel(mark.clone())];
-    let ack = handle.submit((key, session, seq), &ops).await.map_err(|error| match error {
-        ClientError::Refused(Refusal::Superseded) => stale().into(),
+}
+
+async fn run(handle: &impl Venue, id: (KeyInfo, SessionId, u64), op: Op) -> Result<Ack, Failure> {
+    let ack = handle.submit(id, &[op]).await.map_err(|error| match error {
+        ClientError::Refused(Refusal::Superseded) => stale(),
         other => Failure::Venue(other.to_string()),
     })?;
     match &ack.update.events[..] {
         [Event::Rejected { reason, .. }, ..] => Err(Failure::Venue(reason.to_string())),
-        [.., Event::Gone(name)] if *name == mark => {
-            let fence = RequestId { key: key.id, session, seq };
-            Ok((ack.head.id, Terms { fence, fenced_at: ack.update.head.seq, lease, salt }))
+        _ => Ok(ack),
+    }
+}
+
+impl<V: Venue> Opened<'_, V> {
+    /// Gives the block in which it was opened.
+    async fn open(&self, salt: u64) -> Result<BlockId, Failure> {
+        let RequestId { session, seq, .. } = self.last;
+        if session <= self.key.session_floor {
+            let floor = crate::outgoing::timestamp(self.key.session_floor.time());
+            let why = format!(
+                "it must be later than {floor}, up to which the key has forgotten its sessions"
+            );
+            return Err(Fault::Value.of(SENDING_TIME, why).into());
         }
-        _ => Err(stale().into()),
+        // A copy of this logon gets the first one's answer, which then has another mark.
+        let mark = OrderRef::Tag(OrderTag(u128::from(salt)).into());
+        let ack = run(self.handle, (self.key, session, seq), Op::Cancel(mark.clone())).await?;
+        (ack.update.events[..] == [Event::Gone(mark)]).then_some(ack.head.id).ok_or_else(stale)
+    }
+
+    async fn renew(&mut self, lease: &Option<Lease>) -> Result<Ack, Failure> {
+        self.last.seq += 1;
+        self.may_hold_lease = lease.is_some();
+        let renewal = Op::CancelOnDisconnect(lease.clone().map(Box::new));
+        run(self.handle, (self.key, self.last.session, self.last.seq), renewal).await
+    }
+
+    /// To read a large account takes longer than a short lease lasts.
+    async fn keep_lease<T>(
+        &mut self,
+        lease: &Option<Lease>,
+        work: impl Future<Output = Result<T, QueryError>>,
+    ) -> Result<T, Failure> {
+        let Some(gap) = lease.as_ref().map(renewal_gap) else { return Ok(work.await?) };
+        let renewals = async {
+            loop {
+                tokio::time::sleep(gap).await;
+                if let Err(failure) = self.renew(lease).await {
+                    return failure;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            done = work => Ok(done?),
+            failure = renewals => Err(failure),
+        }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use futures_util::FutureExt;
-    use kestrel_client::Ack;
-    use parking_lot::Mutex;
-    use std::future::{pending, ready};
-
-    /// Runs every request, and notes it.
-    #[derive(Default)]
-    struct Willing(Mutex<Vec<(SessionId, u64, Op)>>);
-
-    impl Venue for Willing {
-        async fn query(&self, _: BlockId, _: Query) -> QueryResult {
-            Ok((BlockHead::default(), Reply::Sessions(Vec::new())))
-        }
-
-        fn submit(
-            &self,
-            (key, session, seq): (KeyInfo, SessionId, u64),
-            ops: &[Op],
-        ) -> impl Future<Output = Result<Ack, ClientError>> + Send {
-            self.tell((key, session, seq), ops[0].clone());
-            let result = |op: &Op| match op {
-                Op::Cancel(name) => Event::Gone(name.clone()),
-                _ => Event::Done,
-            };
-            let head = UpdateHead { account: key.account, seq: UpdateSeq(1), answer: None };
-            let update = Update { head, events: ops.iter().map(result).collect() };
-            ready(Ok(Ack { head: BlockHead::default(), update }))
-        }
-
-        fn tell(&self, (_, session, seq): (KeyInfo, SessionId, u64), op: Op) {
-            self.0.lock().push((session, seq, op));
-        }
-    }
-
-    /// Whether a logon whose reads go like this ends its lease. It is given up if it has to wait.
-    fn ends_its_lease(cancels: bool, reads: impl Future<Output = Result<(), QueryError>>) -> bool {
-        let (account, id, last_update, session_floor) = Default::default();
-        let key = KeyInfo { account, id, role: Role::Trader, session_floor, last_update };
-        let lease = cancels.then(|| Lease { within: Millis(5_000), markets: Vec::new() });
-        let venue = Willing::default();
-        behind_fence(&venue, key, ("DESK", Millis(1_000)), lease, |_| reads).now_or_never();
-        let sent = venue.0.into_inner();
-        let (session, seq, _) = sent[0];
-        let end = (session, seq + 1, Op::Disconnect { session, seq });
-        assert!(sent.len() == 1 || sent[1..] == [end], "{sent:?}");
-        sent.len() > 1
-    }
-
-    #[test]
-    fn a_logon_that_fails_or_is_given_up_ends_the_lease_that_it_has_taken() {
-        assert!(ends_its_lease(true, ready(Err(QueryError::Busy))));
-        assert!(ends_its_lease(true, pending()));
-        assert!(!ends_its_lease(true, ready(Ok(()))));
-        assert!(!ends_its_lease(false, pending()));
-    }
-
-    #[test]
-    fn a_name_finds_its_latest_session_and_never_a_native_or_an_ended_one() {
-        let (account, id, last_update) = Default::default();
-        let session_floor = SessionId::at(Millis(900), 99);
-        let key = KeyInfo { account, id, role: Role::Trader, session_floor, last_update };
-        let at = |time, name| SessionId::at(Millis(time), name);
-        let others = [(at(1, 7), 5), (at(2, 7), u64::MAX), (at(3, 8), SEQ_MIN + 9)];
-        assert_eq!(session_of(&others, 7, &key, Millis(1_000)), (at(1_000, 7), 0));
-        assert_eq!(session_of(&others, 7, &key, Millis(800)), (at(901, 7), 0));
-        let own = [(at(4, 7), SEQ_MIN + 2), (at(5, 7), SEQ_MIN + 1)];
-        assert_eq!(session_of(&[&others[..], &own].concat(), 7, &key, Millis(1_000)), own[0]);
-    }
-}
+mod tests;

@@ -3,6 +3,9 @@
 mod credentials;
 mod fence;
 mod resume;
+mod state;
+#[cfg(test)]
+mod tests;
 mod venue;
 
 use crate::codec::FixCodec;
@@ -11,7 +14,7 @@ use crate::message::{Fault, Fields, Flaw};
 use crate::outgoing::Outgoing;
 use crate::{DROP_COPY, ORDER_ENTRY, ReadToken, cursor::Cursor, frames};
 use crate::{session::Opening, tags::*};
-pub use credentials::{CLOCK_SKEW_MAX, Proof};
+pub use credentials::Proof;
 use foldhash::HashMap;
 use hotfix_message::message::Message;
 use kestrel_gateway::{Handle, Visitor};
@@ -32,7 +35,7 @@ const HEARTBEAT_SECONDS: RangeInclusive<u64> = 1..=60;
 const LEASE_MILLIS_ALLOWED: RangeInclusive<u64> = 500..=60_000;
 /// It outlasts an engine's move to another gateway.
 const USUAL_LEASE_MILLIS: u64 = 5_000;
-/// The sessions of one account at one gateway.
+/// The sessions of one kind that an account may have at one gateway.
 const SESSIONS_MAX: usize = 64;
 
 /// Why a logon fails.
@@ -119,22 +122,24 @@ impl Wishes {
     }
 }
 
-type Counts = Arc<Mutex<HashMap<AccountId, usize>>>;
+/// An account, and whether its drop copies are meant. Those need only a read token, and so are counted apart.
+type Room = (AccountId, bool);
+type Counts = Arc<Mutex<HashMap<Room, usize>>>;
 
 /// Counts a session among its account's until it is dropped.
-pub struct Seat(Counts, AccountId);
+pub struct Seat(Counts, Room);
 
 impl Seat {
-    fn take(counts: &Counts, account: AccountId) -> Result<Self, Failure> {
+    fn take(counts: &Counts, room: Room) -> Result<Self, Failure> {
         let mut all = counts.lock();
-        let count = all.entry(account).or_default();
+        let count = all.entry(room).or_default();
         if *count >= SESSIONS_MAX {
             return Err(Failure::Venue(format!(
-                "the account has {SESSIONS_MAX} sessions at this gateway"
+                "the account has {SESSIONS_MAX} such sessions at this gateway"
             )));
         }
         *count += 1;
-        Ok(Self(counts.clone(), account))
+        Ok(Self(counts.clone(), room))
     }
 }
 
@@ -191,7 +196,7 @@ impl Porter {
         } else if !handle.rules().replaces_by_total() {
             return Err(QueryError::RulesNotActive.into());
         }
-        let seat = Seat::take(&self.counts, key.account)?;
+        let seat = Seat::take(&self.counts, (key.account, wishes.is_copy))?;
         let (venue, client) = (logon.text(TARGET_COMP_ID)?, logon.text(SENDER_COMP_ID)?);
         let keys = match wishes.is_copy {
             true => family(handle, (head, key), proof.key).await?,
@@ -203,11 +208,11 @@ impl Porter {
             Some(at) => {
                 let fenced =
                     fence::behind_fence(handle, key, (client, at), wishes.lease.clone(), |block| {
-                        resume::read_state(handle, &mut starts, block, true)
+                        state::read(handle, &mut starts, block, true)
                     });
                 fenced.await.map(|(markets, terms)| (markets, Some(terms)))?
             }
-            None => (resume::read_state(handle, &mut starts, head.id, false).await?, None),
+            None => (state::read(handle, &mut starts, head.id, false).await?, None),
         };
         let link = Link::new(venue, client, Duration::from_secs(wishes.heartbeat), Now::read());
         Ok((

@@ -1,16 +1,14 @@
-//! Where each account's reports begin, and what a session must know of its orders by then.
+//! Where each account's reports begin.
 
-use super::{Failure, ask};
+use super::{Failure, ask, state::if_quick, venue::Venue};
 use crate::cursor::{Cursor, Position};
-use crate::known::{ENDED_KEPT, Known, KnownOrders};
-use crate::{markets::Markets, message::Fault, session::Start, tags::RESUME_CURSOR};
-use futures_util::future::try_join_all;
-use kestrel_gateway::Handle;
+use crate::{known::KnownOrders, message::Fault, session::Start, tags::RESUME_CURSOR};
+use futures_util::future::{join_all, try_join_all};
 use kestrel_types::*;
 
 /// Without a cursor, each account begins as it stood when its key was found. Also gives the new [`Cursor::time`].
 pub async fn starts(
-    handle: &Handle,
+    handle: &impl Venue,
     keys: &[(BlockHead, KeyInfo)],
     cursor: Option<&Cursor>,
 ) -> Result<(Vec<Start>, Millis), Failure> {
@@ -18,10 +16,8 @@ pub async fn starts(
         let now = |(_, key): &(_, KeyInfo)| {
             start(key.account, key.last_update, Position::end_of(key.last_update))
         };
-        return Ok((
-            keys.iter().map(now).collect(),
-            keys.iter().map(|it| it.0.time).max().unwrap_or_default(),
-        ));
+        let times = join_all(keys.iter().map(|it| time_of_last_update(handle, it))).await;
+        return Ok((keys.iter().map(now).collect(), times.into_iter().max().unwrap_or_default()));
     };
     if cursor.accounts[0].0 != keys[0].1.account {
         return Err(Fault::Value.of(RESUME_CURSOR, "it is of another account").into());
@@ -38,18 +34,26 @@ pub async fn starts(
     }
 }
 
+/// No earlier than that, to be exact. It is later than the present if the venue's time has been stepped back since.
+async fn time_of_last_update(handle: &impl Venue, (head, key): &(BlockHead, KeyInfo)) -> Millis {
+    let last = StreamCursor { after: key.last_update.0, time: Some(head.time) };
+    let Some(query) = last.query(Stream::Account(key.account)) else { return head.time };
+    let found = if_quick(async { ask!(handle, head.id, query, Reply::History) }).await;
+    found.and_then(|(_, page)| Some(page.first()?.0.time)).unwrap_or_default().max(head.time)
+}
+
 fn start(account: AccountId, after: UpdateSeq, told: Position) -> Start {
     Start { account, after, told, orders: KnownOrders::default() }
 }
 
 /// One account's updates in the archive.
-struct Past<'a> {
-    handle: &'a Handle,
+struct Past<'a, V> {
+    handle: &'a V,
     account: AccountId,
     at_least: BlockId,
 }
 
-impl Past<'_> {
+impl<V: Venue> Past<'_, V> {
     async fn block_after(&self, after: u64) -> Result<Option<BlockId>, QueryError> {
         let query = Query::History { stream: Stream::Account(self.account), after, limit: 1 };
         let (_, page) = ask!(self.handle, self.at_least, query, Reply::History)?;
@@ -65,7 +69,11 @@ impl Past<'_> {
     }
 }
 
-async fn resume(past: Past<'_>, told: Position, time: Millis) -> Result<Start, QueryError> {
+async fn resume(
+    past: Past<'_, impl Venue>,
+    told: Position,
+    time: Millis,
+) -> Result<Start, QueryError> {
     let last = StreamCursor { after: told.update.0, time: Some(time) };
     if let Some(query) = last.query(Stream::Account(past.account)) {
         last.check(past.handle.query(past.at_least, query).await)?;
@@ -91,48 +99,6 @@ async fn first_where<E, F: Future<Output = Result<bool, E>>>(
         step = if may_grow { step * 2 } else { step / 2 };
     }
     Ok(first)
-}
-
-/// Reads each account's orders, and gives the markets.
-pub async fn read_state(
-    handle: &Handle,
-    starts: &mut [Start],
-    at_least: BlockId,
-    trades: bool,
-) -> Result<Markets, QueryError> {
-    try_join_all(starts.iter_mut().map(|it| read_orders(handle, it, at_least, trades))).await?;
-    Ok(Markets::new(ask!(handle, at_least, Query::Markets, Reply::Markets)?.1))
-}
-
-/// Reads the live orders. To trade, a session also needs the last that have ended, since their names are taken.
-async fn read_orders(
-    handle: &Handle,
-    start: &mut Start,
-    at_least: BlockId,
-    trades: bool,
-) -> Result<(), QueryError> {
-    let (account, mut at_least, mut next) = (start.account, at_least, Some(OrderId(0)));
-    let read = |at_least, orders| async move {
-        ask!(handle, at_least, Query::Stories { account, orders }, Reply::Stories)
-    };
-    while let Some(after) = next {
-        let (head, page) = read(at_least, Orders::Open(after)).await?;
-        page.orders
-            .into_iter()
-            .flatten()
-            .for_each(|it| start.orders.put(Known::new(it, Some(head.id))));
-        (at_least, next) = (head.id, page.next);
-    }
-    if trades {
-        let (head, page) = read(at_least, Orders::Ended(ENDED_KEPT)).await?;
-        for story in page.orders.into_iter().flatten().filter(|it| !it.fate.is_refusal()) {
-            // An id can be used again, and the stream will tell if a live order has ended since.
-            if start.orders.get(story.id).is_none_or(|it| !it.story.fate.is_live()) {
-                start.orders.put(Known::new(story, Some(head.id)));
-            }
-        }
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -13,8 +13,10 @@ pub trait Venue: Sync {
         ops: &[Op],
     ) -> impl Future<Output = Result<Ack, ClientError>> + Send;
 
-    /// Submits a request whose answer nobody wants.
-    fn tell(&self, id: (KeyInfo, SessionId, u64), op: Op);
+    /// Ends a session's lease, unless a later request than this has renewed it.
+    fn say_farewell(&self, last: (KeyInfo, SessionId, u64));
+
+    fn rules(&self) -> Rules;
 }
 
 impl Venue for Handle {
@@ -30,10 +32,11 @@ impl Venue for Handle {
         Handle::submit(self, key, session, seq, None, ops.into())
     }
 
-    fn tell(&self, (key, session, seq): (KeyInfo, SessionId, u64), op: Op) {
-        // The gateway gives up a request that is not awaited. A runtime that has gone leaves the lease to lapse.
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn(Handle::submit(self, key, session, seq, None, [op].into()));
-        }
+    fn say_farewell(&self, last: (KeyInfo, SessionId, u64)) {
+        Handle::say_farewell(self, last);
+    }
+
+    fn rules(&self) -> Rules {
+        Handle::rules(self)
     }
 }

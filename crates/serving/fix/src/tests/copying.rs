@@ -96,7 +96,58 @@ fn a_large_update_takes_many_turns_and_a_slow_reader_leaves_the_rest_with_the_sh
     }
     assert!(rig.advance() && rig.session.link.unwritten().len() < 40 << 10);
     while rig.advance() {}
-    assert!(rig.session.link.unwritten().len() < 257 << 10 && !rig.session.takes_input());
+    assert!(rig.session.link.unwritten().len() < 257 << 10);
     assert_eq!(rig.wire(OWN).lock().said.len(), 3);
-    assert_eq!(rig.messages().len(), 20_000);
+    // It reads some way ahead, and acts on none of that.
+    let read = (1..10_000).find(|_| {
+        rig.send("1", "112=x");
+        !rig.session.takes_input()
+    });
+    assert!(rig.session.link.unwritten().len() < 257 << 10);
+    assert_eq!(rig.messages().len(), 20_000 + read.unwrap());
+}
+
+#[test]
+fn a_sub_account_that_has_shut_the_key_out_is_left_out() {
+    let (mut rig, sub) = (from_the_start(), AccountId(12));
+    rig.wires.lock().entry(sub).or_default().lock().goodbye = Some(Goodbye::UnknownKey);
+    rig.update((OWN, 1), None, vec![Event::AccountOpened(sub)]);
+    rig.advance();
+    rig.advance();
+    rig.update((OWN, 2), None, vec![placed("a")]);
+    assert_eq!(rig.heard(&[MSG_TYPE, RESUME_CURSOR]), ["8 1:1800000000200:1-2"]);
+}
+
+#[test]
+fn a_copy_that_waits_for_stories_leaves_its_stream_with_the_shard() {
+    let mut rig = from_the_start();
+    for block in 1..=100 {
+        rig.update((OWN, block), None, (0..100).map(|it| removed(&it.to_string(), 1)).collect());
+    }
+    assert_eq!(rig.asked().len(), 1);
+    assert!(rig.wire(OWN).lock().said.len() > 50);
+}
+
+#[test]
+fn a_stop_for_the_whole_position_has_no_size_until_it_trades() {
+    let (mut rig, mut stop) = (from_the_start(), placed("a"));
+    let Event::Placed { order, .. } = &mut stop else { unreachable!() };
+    order.lots = Lots::WHOLE_POSITION;
+    rig.update((OWN, 1), None, vec![stop, filled("a", 2, 3)]);
+    let sizes = ["0 0 0 0", "0.00005 0.00003 0.00002 100"];
+    assert_eq!(rig.heard(&[ORDER_QTY, LEAVES_QTY, CUM_QTY, AVG_PX]), sizes);
+}
+
+#[test]
+fn the_last_500_reports_of_a_whole_family_can_be_sent_again() {
+    let mut rig = from_the_start();
+    rig.update(
+        (OWN, 1),
+        None,
+        (1..=50).map(|it| Event::AccountOpened(AccountId(it << 20))).collect(),
+    );
+    rig.update((OWN, 2), None, (0..500).map(|it| placed(&it.to_string())).collect());
+    rig.messages();
+    rig.send("2", "7=2|16=0");
+    assert_eq!(rig.heard(&[MSG_TYPE]), ["8"; 500]);
 }

@@ -224,3 +224,75 @@ fn a_logon_needs_a_fresh_signature_of_its_own_fields_or_for_a_drop_copy_a_token(
     }
     assert_eq!([true, false].map(|it| check(&logon("token"), it, WALL)), [Ok(None), Err(554)]);
 }
+
+#[test]
+fn a_message_whose_sending_time_is_far_off_does_not_run() {
+    for (off, runs) in [(-120_001, false), (120_001, false), (-120_000, true), (120_000, true)] {
+        let mut rig = Rig::trading(None);
+        rig.session.link.now.wall = Millis(WALL.0.strict_add_signed(off));
+        rig.send("D", &bid("a"));
+        let answers = if runs { &[][..] } else { &["3 52 10", "5 - -"] };
+        assert_eq!(rig.heard(&REJECT), answers);
+        assert_eq!(rig.requests().len(), usize::from(runs));
+    }
+}
+
+#[test]
+fn text_that_nothing_reads_may_be_in_latin_1() {
+    for (fields, runs) in [(&b"50=Zo\xeb\x0111=c\x0158=\xe9"[..], 1), (b"11=c\x0155=\xe9", 0)] {
+        let mut rig = Rig::trading(None);
+        let header = rig.header("q").replace('|', "\x01");
+        rig.session.receive(&framed_bytes(&[header.as_bytes(), fields, b"530=7"].join(&1)));
+        assert_eq!(rig.requests().len(), runs);
+    }
+}
+
+#[test]
+fn a_resend_request_or_a_logout_behind_a_gap_is_served() {
+    let mut rig = Rig::trading(None);
+    rig.update((OWN, 1), None, vec![placed("a")]);
+    rig.messages();
+    rig.number = 4;
+    rig.send("2", "7=2|16=0");
+    assert_eq!(rig.heard(&[MSG_TYPE, MSG_SEQ_NUM, BEGIN_SEQ_NO]), ["8 2 -", "2 3 2"]);
+    rig.send("5", "");
+    assert_eq!(rig.heard(&[MSG_TYPE]), ["5"]);
+}
+
+#[test]
+fn a_logon_within_a_session_numbers_its_messages_from_1_again() {
+    let mut rig = Rig::trading(None);
+    rig.send("D", &bid("a"));
+    rig.number = 0;
+    rig.send("A", "98=0|108=10|141=Y");
+    rig.send("D", &bid("b"));
+    rig.update((OWN, 1), Some(101), vec![placed("a")]);
+    assert_eq!(rig.heard(&[MSG_TYPE, MSG_SEQ_NUM, RESET_SEQ_NUM_FLAG]), ["A 1 Y", "8 2 -"]);
+    assert_eq!(rig.requests().len(), 2);
+}
+
+#[test]
+fn a_lease_is_renewed_while_its_answers_wait_behind_what_the_client_has_yet_to_read() {
+    let mut rig = Rig::trading(Some(Lease { within: Millis(4_000), markets: Vec::new() }));
+    rig.update((OWN, 1), None, (0..5_000).map(|it| placed(&it.to_string())).collect());
+    rig.requests();
+    rig.pass(10_000);
+    assert!(rig.session.is_backlogged());
+    assert_eq!(rig.requests().len(), 10);
+}
+
+#[test]
+fn a_backlog_renews_no_lease_unless_it_answers_a_recent_test() {
+    for answers in [false, true] {
+        let mut rig = Rig::trading(Some(Lease { within: Millis(4_000), markets: Vec::new() }));
+        for _ in 0..60 {
+            rig.requests();
+            rig.pass(1_000);
+            let test = rig.messages().into_iter().find(|it| it.find(MSG_TYPE) == Some("1"));
+            let echo =
+                test.filter(|_| answers).map(|it| format!("112={}", it.text(TEST_REQ_ID).unwrap()));
+            rig.send("0", &echo.unwrap_or_default());
+        }
+        assert_eq!((rig.requests().len(), rig.is_closed()), (usize::from(answers), false));
+    }
+}

@@ -2,6 +2,7 @@
 
 mod copying;
 mod layer;
+mod resuming;
 mod trading;
 
 use crate::cursor::Position;
@@ -13,12 +14,12 @@ use crate::outgoing::Outgoing;
 use crate::session::{Opening, Session, Start};
 use crate::{frames, known::KnownOrders, markets::Markets, names::Name, tags::*};
 use hotfix_message::message::Message;
-use kestrel_types::client_wire::{FromGateway, Goodbye, ToGateway, take_frame};
+use kestrel_types::client_wire::{FromGateway, Goodbye, ToGateway, Updates, take_frame};
 use kestrel_types::{
     AccountId, Answer, Atoms, BlockHead, BlockId, BlockNumber, Event, Fill, FillKind, KeyId, Lane,
     Lease, Lots, MarketId, MarketInfo, MarketSpec, MarketStatus, Millis, NetLots, Op, Order,
-    OrderExtras, OrderId, OrderStory, Orders, Query, Reply, RequestId, SessionId, Side, Stories,
-    StreamItem, Ticks, TimeInForce, TradeSeq, Update, UpdateHead, UpdateSeq,
+    OrderExtras, OrderId, OrderStory, Orders, Query, Reply, RequestId, Rules, SessionId, Side,
+    Stories, StreamItem, Ticks, TimeInForce, TradeSeq, Update, UpdateHead, UpdateSeq,
 };
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
@@ -36,11 +37,16 @@ const WALL: Millis = Millis(1_800_000_000_000);
 struct Wire {
     asked: Vec<ToGateway>,
     said: VecDeque<(BlockHead, FromGateway)>,
+    /// What the account's line for queries says.
+    replied: VecDeque<FromGateway>,
+    goodbye: Option<Goodbye>,
     last_update: u64,
+    is_lease_ended: bool,
     is_closed: bool,
 }
 
-struct Played(Arc<Mutex<Wire>>);
+/// One of an account's two lines, which share a wire.
+struct Played(Arc<Mutex<Wire>>, Updates);
 
 impl Line for Played {
     fn send(&mut self, frames: Vec<u8>) {
@@ -50,8 +56,17 @@ impl Line for Played {
         }
     }
 
+    fn end_lease(&mut self) {
+        self.0.lock().is_lease_ended = true;
+    }
+
     fn poll_next(&mut self, _: &mut Context) -> Poll<Result<(BlockHead, FromGateway), Goodbye>> {
-        self.0.lock().said.pop_front().map_or(Poll::Pending, |it| Poll::Ready(Ok(it)))
+        let wire = &mut *self.0.lock();
+        let next = match self.1 {
+            Updates::AnswersOnly => wire.replied.pop_front().map(|it| (head(0), it)),
+            _ => wire.said.pop_front(),
+        };
+        wire.goodbye.take().map(Err).or(next.map(Ok)).map_or(Poll::Pending, Poll::Ready)
     }
 }
 
@@ -98,6 +113,20 @@ fn listed(names: &[&str]) -> Vec<MarketInfo> {
         }
     };
     (0..).zip(names).map(market).collect()
+}
+
+fn id(name: &str) -> kestrel_types::ClientOrderId {
+    Name::of(name).unwrap().id
+}
+
+/// The id of the one query that it has put, which is for the stories of these orders.
+fn search_for(rig: &mut Rig, names: &[&str]) -> u64 {
+    let [ToGateway::Query { id: question, query, .. }] = &rig.asked()[..] else {
+        panic!("it must only ask")
+    };
+    let Query::Stories { orders: Orders::AsOf(asked), .. } = &**query else { panic!("{query:?}") };
+    assert!(asked.iter().map(|it| it.0).eq(names.iter().map(|it| id(it))));
+    *question
 }
 
 /// The fields of a bid of 10 lots at 1,000 ticks.
@@ -173,24 +202,33 @@ impl Rig {
 
     /// It has had no turn, so it has not heard its line's welcome.
     fn unserved(terms: Option<Terms>, after: UpdateSeq, told: Position) -> Self {
-        let wires = Arc::<Mutex<BTreeMap<_, _>>>::default();
+        Self::at(terms, Start { account: OWN, after, told, orders: KnownOrders::default() })
+    }
+
+    fn at(terms: Option<Terms>, start: Start) -> Self {
+        let wires = Arc::<Mutex<BTreeMap<_, Arc<Mutex<Wire>>>>>::default();
         let all = wires.clone();
-        let open = move |account, after: UpdateSeq| {
-            let said = [(head(0), FromGateway::Welcome(None))].into();
-            let wire = Arc::new(Mutex::new(Wire { said, last_update: after.0, ..Wire::default() }));
-            all.lock().insert(account, wire.clone());
-            Box::new(Played(wire)) as Box<dyn Line>
+        let open = move |account, updates| {
+            let wire = all.lock().entry(account).or_default().clone();
+            if let Updates::After(after) = updates {
+                wire.lock().said.push_back((head(0), FromGateway::Welcome(None)));
+                wire.lock().last_update = after.0;
+            } else {
+                wire.lock().replied.push_front(FromGateway::Welcome(None));
+            }
+            Box::new(Played(wire, updates)) as Box<dyn Line>
         };
         let now = Now { instant: Instant::now(), wall: WALL };
         let opening = Opening {
             link: Link::new("V", "C", Duration::from_secs(10), now),
             welcome: Outgoing::new("A").with(ENCRYPT_METHOD, "0").with(HEART_BT_INT, 10),
             markets: Markets::new(listed(&["BTC"])),
-            starts: vec![Start { account: OWN, after, told, orders: KnownOrders::default() }],
+            starts: vec![start],
             time: WALL,
             terms,
         };
-        Self { session: Session::new(opening, Box::new(open), Vec::new()), wires, number: 1 }
+        let session = Session::new(opening, Rules::NEWEST, Box::new(open), Vec::new());
+        Self { session, wires, number: 1 }
     }
 
     fn wire(&self, account: AccountId) -> Arc<Mutex<Wire>> {
@@ -238,17 +276,22 @@ impl Rig {
         std::mem::take(&mut self.wire(OWN).lock().asked)
     }
 
-    /// The requests that it has sent since the last look.
+    /// The requests that it has sent since the last look, without the operations that name them.
     fn requests(&mut self) -> Vec<(u64, Vec<Op>)> {
         let request = |it| match it {
-            ToGateway::Request { seq, ops, .. } => Some((seq, ops.into_vec())),
+            ToGateway::Request { seq, ops, .. } => {
+                Some((seq, ops.into_iter().filter(|it| !matches!(it, Op::Name(_))).collect()))
+            }
             _ => None,
         };
         self.asked().into_iter().filter_map(request).collect()
     }
 
     fn say(&mut self, message: FromGateway) {
-        self.wire(OWN).lock().said.push_back((head(0), message));
+        match message {
+            FromGateway::Reply { .. } => self.wire(OWN).lock().replied.push_back(message),
+            _ => self.wire(OWN).lock().said.push_back((head(0), message)),
+        }
     }
 
     fn reply(&mut self, id: u64, reply: Reply) {

@@ -6,18 +6,6 @@ use kestrel_types::{FilledSoFar, OrderFate, OrderRef, QueryError, Reject, Trigge
 
 const REPORT: [Tag; 4] = [MSG_TYPE, CL_ORD_ID, EXEC_TYPE, ORD_STATUS];
 
-fn id(name: &str) -> kestrel_types::ClientOrderId {
-    Name::of(name).unwrap().id
-}
-
-/// The id of the one query that it has put, which is for the story of this order.
-fn search_for(rig: &mut Rig, name: &str) -> u64 {
-    let [ToGateway::Query { id, query, .. }] = &rig.asked()[..] else { panic!("it must only ask") };
-    let orders = Orders::Named(OrderRef::Tag(Name::of(name).unwrap().tag.into()));
-    assert_eq!(**query, Query::Stories { account: OWN, orders });
-    *id
-}
-
 #[test]
 fn an_order_that_is_sent_again_runs_only_if_the_venue_has_never_had_it() {
     let story = OrderStory::after(None, head(1), &placed("a"));
@@ -32,7 +20,7 @@ fn an_order_that_is_sent_again_runs_only_if_the_venue_has_never_had_it() {
         let mut rig = Rig::trading(None);
         rig.send("D", &format!("{flag}=Y|{}", bid("a")));
         rig.send("D", &bid("b"));
-        let question = search_for(&mut rig, "a");
+        let question = search_for(&mut rig, &["a"]);
         rig.say(FromGateway::Reply { id: question, result: Err(QueryError::Busy.into()).into() });
         rig.pass(500);
         assert!(rig.asked().iter().any(|it| matches!(it, ToGateway::Query { .. })));
@@ -50,7 +38,7 @@ fn an_order_that_is_sent_again_runs_only_if_the_venue_has_never_had_it() {
 fn a_rejected_order_has_no_order_id_in_its_status_or_in_a_cancel_s_rejection() {
     let mut rig = Rig::trading(None);
     rig.send("D", &format!("97=Y|{}", bid("a")));
-    let question = search_for(&mut rig, "a");
+    let question = search_for(&mut rig, &["a"]);
     let story = OrderStory::after(None, head(1), &placed("a")).unwrap();
     let fate = OrderFate::Rejected(Reject::MarginShort);
     rig.tell_stories(question, vec![Some(OrderStory { fate, ..story })], None);
@@ -258,17 +246,63 @@ fn a_flood_is_not_read_beyond_what_may_be_unanswered() {
 #[test]
 fn a_mass_quote_is_rejected_if_rejections_leave_none_of_its_quotes() {
     let blocked = || Event::Rejected { client_id: None, reason: Reject::Blocked };
+    let unchanged =
+        |name| Event::Rejected { client_id: Some(id(name)), reason: Reject::MarginShort };
     let quoted = |kept, changes| Event::Quoted { kept, changes };
     for (events, status) in [
         (vec![quoted(0, 1), blocked()], "b 5"),
         (vec![quoted(1, 1), blocked()], "b 0"),
         (vec![quoted(0, 2), blocked(), placed("a")], "b 0"),
         (vec![quoted(0, 0)], "b 0"),
+        (vec![quoted(0, 1), unchanged("old")], "b 0"),
+        (vec![quoted(0, 1), unchanged("new")], "b 5"),
     ] {
         let mut rig = Rig::trading(None);
+        rig.update((OWN, 1), None, vec![placed("old")]);
         rig.send("i", "117=q|296=1|302=1|295=1|299=1|55=BTC|132=99|134=1");
         let (seq, _) = rig.requests().remove(0);
         rig.update((OWN, 1), Some(seq), events);
         assert_eq!(rig.heard(&[MSG_TYPE, QUOTE_STATUS]).last().unwrap(), status);
     }
+}
+
+#[test]
+fn a_replace_never_takes_an_orders_limit_away() {
+    for (old, new, runs) in [
+        ("40=4|99=90|44=100|59=3", "40=3|99=90", false),
+        ("40=J|99=90|44=100", "40=J|99=90", false),
+        ("40=3|99=90", "40=4|99=90|44=100|59=3", false),
+        ("40=3|99=90|44=100", "40=3|99=90|44=101", true),
+        ("40=3|99=90", "40=3|99=90", true),
+        ("40=J|99=90", "40=J|99=90|44=100", true),
+    ] {
+        let mut rig = Rig::trading(None);
+        rig.send("D", &bid("a").replace("40=2|44=100", old));
+        rig.send("G", &format!("41=a|{}", bid("b").replace("40=2|44=100", new)));
+        assert_eq!(rig.requests().len() == 2, runs, "{old} to {new}");
+    }
+}
+
+#[test]
+fn an_order_that_is_turned_down_with_its_name_is_rejected_once() {
+    let (mut rig, reason) = (Rig::trading(None), Reject::NotPermitted);
+    rig.send("D", &bid("a"));
+    let Event::Placed { order, extras, .. } = placed("a") else { unreachable!() };
+    let rejected = |client_id| Event::Rejected { client_id, reason };
+    let declined = Event::Declined { order, extras, reason };
+    rig.update((OWN, 1), Some(101), vec![rejected(Some(id("a"))), declined, rejected(None)]);
+    assert_eq!(rig.heard(&REPORT), ["8 a 8 8"]);
+}
+
+#[test]
+fn a_request_that_is_read_together_with_the_connections_end_runs() {
+    let mut rig = Rig::trading(Some(Lease { within: Millis(4_000), markets: Vec::new() }));
+    rig.send("q", "11=c|530=7");
+    rig.session.hang_up();
+    assert_eq!(rig.requests()[1..], [(102, vec![Op::CancelAll { market: None }])]);
+    rig.pass(2_000);
+    assert!(rig.wire(OWN).lock().is_lease_ended && !rig.is_closed() && rig.requests().is_empty());
+    rig.update((OWN, 1), Some(102), vec![Event::Done]);
+    rig.messages();
+    assert!(rig.is_closed());
 }

@@ -25,9 +25,15 @@ pub(super) struct Farewell {
     pub is_too_low: bool,
 }
 
+impl Farewell {
+    fn new(caller: Caller, seq: u64) -> Self {
+        Self { caller, seq, tries: 0, repeats: 0, is_too_low: false }
+    }
+}
+
 impl Shard {
     /// Call it before a connection is detached through its client's doing.
-    pub(super) fn say_farewell(&mut self, conn: ConnId) {
+    pub fn say_farewell(&mut self, conn: ConnId) {
         let Some(connection) = self.connections.all.get(conn).filter(|it| !it.is_single) else {
             return;
         };
@@ -36,8 +42,14 @@ impl Shard {
         let seq = connection.last_seq.max(connection.renewed_by);
         // A client that only probes a gateway logs on in its session too.
         if connection.last_seq > 0 {
-            self.send_stand_in(Farewell { caller, seq, tries: 0, repeats: 0, is_too_low: false });
+            self.send_stand_in(Farewell::new(caller, seq));
         }
+    }
+
+    /// The same for a session that has had no connection of its own, after its request `seq`.
+    pub fn say_farewell_of(&mut self, (key, session, seq): (KeyInfo, SessionId, u64)) {
+        let caller = Caller { account: key.account, key: key.id, role: key.role, session };
+        self.send_stand_in(Farewell::new(caller, seq));
     }
 
     fn send_stand_in(&mut self, farewell: Farewell) {

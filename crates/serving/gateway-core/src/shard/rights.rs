@@ -29,7 +29,11 @@ impl Connection {
             Query::Sweep(_) | Query::Logon { .. } | Query::Census(_) => {
                 Err(ReadError::NotPermitted)
             }
-            Query::Sessions { .. } if !self.trusted => Err(ReadError::NotPermitted),
+            Query::Sessions { .. } | Query::Names { .. } | Query::TradedOrders { .. }
+                if !self.trusted =>
+            {
+                Err(ReadError::NotPermitted)
+            }
             _ if query.needs_privacy() && !rules.hides_accounts() => {
                 Err(QueryError::RulesNotActive.into())
             }
@@ -146,6 +150,8 @@ pub(super) fn secret_of(query: &Query) -> Option<AccountId> {
         | Query::WakeUps { program: account, .. }
         | Query::IsSpent { account, .. }
         | Query::Sessions { account, .. }
+        | Query::Names { account, .. }
+        | Query::TradedOrders { account, .. }
         | Query::Activity { account, .. }
         | Query::Stories { account, .. }
         | Query::Movement { sender: account, .. }

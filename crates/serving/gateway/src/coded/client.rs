@@ -48,6 +48,8 @@ pub(super) struct Client {
     /// Whether it counts as listed for reading, but waits for its codec.
     is_held: bool,
     life: Life,
+    /// Since when its socket has had input without a break.
+    listed_at: Instant,
     heard_at: Instant,
     pinged_at: Instant,
     full_since: Option<Instant>,
@@ -67,6 +69,7 @@ impl Client {
             is_due: false,
             is_held: false,
             life: Life::Open,
+            listed_at: now,
             heard_at: now,
             pinged_at: now,
             full_since: None,
@@ -83,6 +86,9 @@ impl Client {
 
     pub fn note(&mut self, event: &Event) -> io::Result<Left> {
         let input = self.socket.note(event);
+        if input {
+            self.listed_at = Instant::now();
+        }
         let stall = self.full_since.take_if(|_| !self.socket.is_full());
         stall.inspect(|since| self.codec.unblocked(since.elapsed()));
         Ok(Left { input, work: stall.is_some() })
@@ -92,7 +98,10 @@ impl Client {
         let mut intake = Intake { socket: &mut self.socket, left: READ_BYTES_MAX, is_heard: false };
         let has_stopped = match (self.life, self.codec.phase()) {
             (Life::Lingering(_), _) => intake.discard().map(|()| false)?,
-            (_, Phase::Reading) => self.codec.receive(&mut intake, busy_from),
+            (_, Phase::Reading) => {
+                self.codec.hear(self.listed_at);
+                self.codec.receive(&mut intake, busy_from)
+            }
             (_, Phase::Paused | Phase::Ending) => {
                 self.is_held = true;
                 return Ok(Left::default());

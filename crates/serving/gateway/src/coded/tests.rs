@@ -19,6 +19,7 @@ struct State {
     answers: VecDeque<Instant>,
     unwritten: usize,
     read: usize,
+    heard_as_of: Vec<Instant>,
     is_paused: bool,
     /// Where it sends a request for whatever it reads.
     trades_at: Option<Arc<Inbox>>,
@@ -41,6 +42,10 @@ impl Codec for Puppet {
             State { is_paused: true, .. } => Phase::Paused,
             _ => Phase::Reading,
         }
+    }
+
+    fn hear(&mut self, as_of: Instant) {
+        self.state.lock().heard_as_of.push(as_of);
     }
 
     fn receive(&mut self, input: &mut dyn Read, _: Instant) -> bool {
@@ -227,4 +232,30 @@ fn a_silent_client_is_pinged_and_then_closed_after_its_last_words() {
     assert_eq!(client.read_to_end(&mut Vec::new()).unwrap(), 10);
     drop(client);
     rig.run_until(Coded::is_empty);
+}
+
+#[test]
+fn input_that_has_waited_proves_life_only_as_of_when_it_began_to() {
+    let mut rig = Rig::new();
+    let (mut client, state) = rig.connect('a');
+    let mut send = |rig: &mut Rig| {
+        client.write_all(b"x").unwrap();
+        let before = Instant::now();
+        (0..20).for_each(|_| rig.round());
+        before
+    };
+    state.lock().is_paused = true;
+    send(&mut rig);
+    let second = send(&mut rig);
+    state.lock().is_paused = false;
+    state.lock().wakers[0].wake_by_ref();
+    while state.lock().read < 2 {
+        rig.round();
+    }
+    assert!(state.lock().heard_as_of.last() < Some(&second));
+    let third = send(&mut rig);
+    while state.lock().read < 3 {
+        rig.round();
+    }
+    assert!(state.lock().heard_as_of.last() >= Some(&third));
 }

@@ -1,12 +1,15 @@
 //! A WebSocket as its poll loop sees it.
 
-use super::{Session, Taken, frames, outbox::Outbox, running::Running, wire::Wire};
+use super::{
+    Session, Taken, frames, leases::Renewer, outbox::Outbox, running::Running, wire::Wire,
+};
 use crate::Caller;
 use crate::error::{Result, invalid};
 use axum::body::{Body, Bytes};
 use axum::{extract::Request, response::Response};
 use futures_util::{FutureExt, future::BoxFuture};
 use kestrel_gateway::{Codec, Ending, Handle, Phase, Share, StopNotice, Wakers};
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
@@ -16,6 +19,8 @@ use tokio_tungstenite::tungstenite::{Error, Message, Utf8Bytes};
 
 /// After so many, other sockets get their turn.
 const MESSAGES_PER_TURN: usize = 64;
+/// A socket with a lease is read so far beyond a message that waits, for its pongs.
+const AHEAD_BYTES_MAX: usize = 1 << 20;
 
 /// The answer to a request for a socket whose messages may have so many bytes. A loop then gets its connection.
 pub fn open(request: Request, caller: Caller, place: Share, bytes_max: usize) -> Result<Response> {
@@ -40,11 +45,27 @@ struct WebSocket {
     /// The library reads frames, but they are written by the [`Wire`].
     frames: WebSocketContext,
     reader: Reader,
+    /// What has been read and not yet acted on, and the room that it takes.
+    ahead: VecDeque<Incoming>,
+    ahead_bytes: usize,
+    renewer: Renewer,
     running: Running,
     wire: Wire,
     caller: Caller,
     waker: Waker,
     _kept: (Share, StopNotice),
+}
+
+enum Incoming {
+    Text(Utf8Bytes),
+    /// With the gateway's last words.
+    End(Bytes),
+}
+
+impl Incoming {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + if let Self::Text(text) = self { text.len() } else { AHEAD_BYTES_MAX }
+    }
 }
 
 enum Reader {
@@ -66,8 +87,32 @@ impl WebSocket {
             (Outbox::new(turns, party, [output, market_data]), Running::new(work.clone()));
         let _kept = (place, handle.stop_notice());
         let session = Session::new(caller.clone(), handle, outbox.clone(), running.clone());
+        let (renewer, (ahead, ahead_bytes)) = (session.posts.renewer(), Default::default());
         let (reader, wire) = (Reader::Idle(session.into()), Wire::new(outbox));
-        Self { frames, reader, running, wire, caller, waker: work, _kept }
+        Self {
+            frames,
+            reader,
+            ahead,
+            ahead_bytes,
+            renewer,
+            running,
+            wire,
+            caller,
+            waker: work,
+            _kept,
+        }
+    }
+
+    /// Acts on the next message that has been read, if it can.
+    fn take_next(&mut self) -> bool {
+        let is_idle = matches!(self.reader, Reader::Idle(_));
+        let Some(next) = self.ahead.pop_front_if(|_| is_idle) else { return false };
+        self.ahead_bytes -= next.bytes();
+        match next {
+            Incoming::Text(text) => self.take(text),
+            Incoming::End(last_words) => self.end_with(last_words),
+        }
+        true
     }
 
     fn take(&mut self, text: Utf8Bytes) {
@@ -99,26 +144,38 @@ impl WebSocket {
 impl Codec for WebSocket {
     fn phase(&self) -> Phase {
         match self.reader {
-            Reader::Idle(_) => Phase::Reading,
-            Reader::Busy(_) => Phase::Paused,
             Reader::Ended => Phase::Ending,
+            Reader::Idle(_) if self.ahead.is_empty() => Phase::Reading,
+            _ if self.ahead_bytes < AHEAD_BYTES_MAX && self.renewer.has_any() => Phase::Reading,
+            _ => Phase::Paused,
         }
+    }
+
+    fn hear(&mut self, as_of: Instant) {
+        self.renewer.hear(|pulse| pulse.hear(as_of));
     }
 
     fn receive(&mut self, input: &mut dyn Read, busy_from: Instant) -> bool {
         for _ in 0..MESSAGES_PER_TURN {
-            let Reader::Idle(session) = &mut self.reader else { break };
-            match self.frames.read(&mut Stream { input, outbox: &self.wire.outbox }) {
-                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return false,
-                Ok(Message::Close(_)) => self.end(Ending::Closed),
-                Err(error) => self.end_with(frames::close_for(&error)),
-                Ok(message) => {
-                    session.posts.hear(busy_from);
-                    if let Message::Text(text) = message {
-                        self.take(text);
-                    }
-                }
+            if self.phase() != Phase::Reading {
+                break;
+            } else if let Reader::Idle(session) = &mut self.reader {
+                session.posts.busy_from = busy_from;
             }
+            let next = match self.frames.read(&mut Stream { input, outbox: &self.wire.outbox }) {
+                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return false,
+                Ok(Message::Close(_)) => Incoming::End(frames::last_words(Ending::Closed)),
+                Err(error) => Incoming::End(frames::close_for(&error)),
+                Ok(Message::Text(text)) => Incoming::Text(text),
+                Ok(Message::Pong(echo)) => {
+                    self.renewer.hear(|pulse| pulse.hear_echo(&echo, Instant::now()));
+                    continue;
+                }
+                Ok(_) => continue,
+            };
+            self.ahead_bytes += next.bytes();
+            self.ahead.push_back(next);
+            self.take_next();
         }
         true
     }
@@ -132,7 +189,8 @@ impl Codec for WebSocket {
             self.end(Ending::Closed);
         }
         self.resume();
-        self.running.advance()
+        let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_next());
+        self.running.advance() || has_more
     }
 
     fn output<'a>(&'a mut self, pieces: &mut [IoSlice<'a>]) -> usize {

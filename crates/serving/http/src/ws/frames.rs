@@ -3,9 +3,9 @@
 
 use crate::{error::ApiError, json::object};
 use axum::body::Bytes;
-use kestrel_gateway::Ending;
+use kestrel_gateway::{Ending, Pulse};
 use serde::Serialize;
-use std::cell::Cell;
+use std::{cell::Cell, time::Instant};
 use tokio_tungstenite::tungstenite::Error;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
@@ -43,7 +43,7 @@ pub fn error(why: &impl ToString) -> Bytes {
 }
 
 pub fn ping() -> Bytes {
-    control(Control::Ping, &[])
+    control(Control::Ping, Pulse::stamp(Instant::now()).as_bytes())
 }
 
 /// A client that has fallen behind learns why, if it soon reads on.

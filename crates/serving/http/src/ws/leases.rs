@@ -1,12 +1,12 @@
 //! Cancel on disconnect for a socket.
 //!
 //! A wallet's action takes a lease for the session of its nonce. Further requests of that session
-//! renew it whenever the client shows that it is alive, and end it when the socket closes.
+//! renew it whenever the client's [`Pulse`] shows that it is alive, and end it when the socket closes.
 
 use super::{frames, outbox::Outbox};
 use crate::exchange::{Cover, Leased, Line, Turn};
 use kestrel_client::{Ack, ClientError, Doubt, Refusal};
-use kestrel_gateway::Handle;
+use kestrel_gateway::{Handle, Pulse};
 use kestrel_types::*;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -45,6 +45,7 @@ pub struct Leases {
     handle: Handle,
     outbox: Outbox,
     pub cover: Cover,
+    pub renewer: Renewer,
     /// One for each account at most, with the task that pings the client for it.
     held: Vec<(Session, AbortOnDropHandle<()>)>,
     /// Those that the venue may have taken, or has found expired. They are not renewed. If none is held, orders
@@ -54,13 +55,15 @@ pub struct Leases {
 
 impl Leases {
     pub fn new(handle: Handle, outbox: Outbox, cover: Cover) -> Self {
-        Self { handle, outbox, cover, held: Vec::new(), doubted: Vec::new() }
+        let renewer = Renewer::new(outbox.clone());
+        Self { handle, outbox, cover, renewer, held: Vec::new(), doubted: Vec::new() }
     }
 
     /// The last action that asked for a lease was accepted. It replaces all others of its account.
     pub fn accepted(&mut self, block: BlockHead, line: &mut Line) {
         let Some(leased) = self.cover.take_asked() else { return };
         leased.confirm(self.handle.time_of_requests_in(block));
+        self.renewer.set([]);
         let is_alike = |it: &Session| it.leased.key.account == leased.key.account;
         let held = self.held.extract_if(.., |it| is_alike(&it.0)).map(|it| it.0);
         let mut new = Session::new(&self.handle, &leased);
@@ -80,6 +83,7 @@ impl Leases {
             });
             (session, AbortOnDropHandle::new(pings))
         }));
+        self.renewer.set(self.held.iter().map(|it| it.0.clone()));
         self.update_cover();
     }
 
@@ -102,30 +106,22 @@ impl Leases {
         self.cover.set(self.all().map(|it| it.leased.clone()).collect());
     }
 
-    /// The client has been heard.
-    pub fn renew_if_due(&mut self, line: &mut Line) {
-        for (session, _) in &mut self.held {
-            if session.renewed_at.elapsed() >= session.within() / (2 * PINGS) {
-                tokio::spawn(session.renew(line.join(), self.outbox.clone()));
-            }
-        }
-    }
-
-    /// Whether one has run out or is about to.
+    /// Whether one has run out or is about to, while the client is alive.
     pub fn needs_reviving(&self) -> bool {
-        self.held.iter().any(|it| it.0.needs_reviving())
+        self.held.iter().any(|it| it.0.needs_reviving(&self.renewer))
     }
 
     /// Renews those, so that the next orders do not expire with them.
-    pub async fn revive(&mut self, line: &mut Line) {
-        for (session, _) in self.held.iter_mut().filter(|it| it.0.needs_reviving()) {
-            session.renew(line.join(), self.outbox.clone()).await;
+    pub async fn revive(&mut self) {
+        for (session, _) in self.held.iter_mut().filter(|it| it.0.needs_reviving(&self.renewer)) {
+            self.renewer.renew(session).await;
             session.revived_at = Some(Instant::now());
         }
     }
 
     /// Has the quotes pulled.
     pub fn disconnect(&mut self, line: &mut Line) {
+        self.renewer.set([]);
         self.doubted(line);
         for session in self.doubted.drain(..).chain(self.held.drain(..).map(|it| it.0)) {
             session.disconnect(line.join());
@@ -134,8 +130,52 @@ impl Leases {
 
     /// Leaves them to run out, unless the client signs new ones at another gateway first.
     pub fn abandon(&mut self) {
+        self.renewer.set([]);
         self.held.clear();
         self.doubted.clear();
+    }
+}
+
+/// Renews those that are held. The socket's loop has it too, since posts may be waiting when a pong comes.
+#[derive(Clone)]
+pub struct Renewer(Arc<Mutex<Renewed>>);
+
+struct Renewed {
+    outbox: Outbox,
+    pulse: Pulse,
+    sessions: Vec<Session>,
+}
+
+impl Renewer {
+    fn new(outbox: Outbox) -> Self {
+        let pulse = Pulse::new(std::time::Instant::now());
+        Self(Arc::new(Mutex::new(Renewed { outbox, pulse, sessions: Vec::new() })))
+    }
+
+    fn set(&self, sessions: impl IntoIterator<Item = Session>) {
+        self.0.lock().sessions = sessions.into_iter().collect();
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.0.lock().sessions.is_empty()
+    }
+
+    /// Takes a sign of life. One that says nothing new renews nothing.
+    pub fn hear(&self, sign: impl FnOnce(&mut Pulse)) {
+        let Renewed { outbox, pulse, sessions } = &mut *self.0.lock();
+        let before = *pulse;
+        sign(pulse);
+        for it in sessions.iter_mut().filter(|it| *pulse != before && it.is_alive(*pulse)) {
+            if it.renewed_at.elapsed() >= it.within() / (2 * PINGS) {
+                tokio::spawn(it.renew(outbox.clone()));
+            }
+        }
+    }
+
+    /// The lock keeps a session's renewals in the order of their numbers.
+    fn renew(&self, session: &mut Session) -> impl Future<Output = ()> + use<> {
+        let renewed = self.0.lock();
+        session.renew(renewed.outbox.clone())
     }
 }
 
@@ -161,18 +201,22 @@ impl Session {
         Duration::from_millis(self.lease.within.0)
     }
 
-    fn needs_reviving(&self) -> bool {
+    fn is_alive(&self, pulse: Pulse) -> bool {
+        pulse.silence(std::time::Instant::now()) < self.within()
+    }
+
+    fn needs_reviving(&self, renewer: &Renewer) -> bool {
         let next_close = self.handle.head().unwrap_or_default().time + Millis(BLOCK_MS);
         // The socket's later posts wait meanwhile, and its cancels with them.
         let may_wait = self.revived_at.is_none_or(|at| at.elapsed() >= self.within());
-        may_wait && self.leased.until() <= Some(next_close)
+        may_wait && self.leased.until() <= Some(next_close) && self.is_alive(renewer.0.lock().pulse)
     }
 
     fn renewal(&self) -> Op {
         Op::CancelOnDisconnect(Some(self.lease.clone().into()))
     }
 
-    /// The session's next request. Make it in its turn, since its number tells rules 6 of the last order before it.
+    /// The session's next request.
     fn request(&self, expires: Option<Millis>, ops: &[Op]) -> Request {
         let mut last = self.last_seq.lock();
         *last = Lease::first_seq_after(self.leased.last_order()).max(*last + 1);
@@ -180,11 +224,12 @@ impl Session {
         Request { handle: self.handle.clone(), key, session, seq: *last, expires, ops: ops.into() }
     }
 
-    fn renew(&mut self, turn: Turn, outbox: Outbox) -> impl Future<Output = ()> + use<> {
+    /// It goes ahead of the socket's actions that have yet to be sent.
+    fn renew(&mut self, outbox: Outbox) -> impl Future<Output = ()> + use<> {
         self.renewed_at = Instant::now();
-        let this = self.clone();
+        let (this, sent) = (self.clone(), self.request(None, &[self.renewal()]).send());
         async move {
-            let submitted = turn.take(|| this.request(None, &[this.renewal()]).send()).await.await;
+            let submitted = sent.await;
             if is_over(&submitted) {
                 outbox.push(frames::error(&LOST).into());
                 outbox.close();

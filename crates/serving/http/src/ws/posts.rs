@@ -1,7 +1,7 @@
 //! Requests that are posted over a socket. Each gets one answer with its id.
 
 use super::outbox::{Outbox, Queued, SMALL_BYTES};
-use super::{frames, leases::Leases, messages::Post, running::Running};
+use super::{frames, leases::Leases, leases::Renewer, messages::Post, running::Running};
 use crate::error::{ApiError, Result, invalid};
 use crate::exchange::{Admitted, LeaseOutcome, Line, Logon, OnSocket, Outcome};
 use crate::signing::{Regular, Signed};
@@ -54,7 +54,7 @@ pub struct Posts {
     line: Line,
     leases: Leases,
     /// When the loop has no more time to check signatures.
-    busy_from: Instant,
+    pub busy_from: Instant,
 }
 
 impl Drop for Posts {
@@ -79,10 +79,8 @@ impl Posts {
         Self { common, reads, reading, actions, running, regular, line, leases, busy_from }
     }
 
-    /// Call it for each sign of life, before acting on it.
-    pub fn hear(&mut self, busy_from: Instant) {
-        self.busy_from = busy_from;
-        self.leases.renew_if_due(&mut self.line);
+    pub fn renewer(&self) -> Renewer {
+        self.leases.renewer.clone()
     }
 
     /// Once the gateway stops, refuses all further posts, and closes the socket when the others have their answers.
@@ -179,7 +177,7 @@ impl Posts {
     async fn act(&mut self, id: u64, signed: Box<Signed>) {
         let Some(place) = self.place_among(&self.actions, id).await else { return };
         if signed.class().precedence == Precedence::Usual {
-            self.leases.revive(&mut self.line).await;
+            self.leases.revive().await;
         }
         let begun = match signed.takes_lease() {
             true => self.take_lease(id, signed, place).await,

@@ -295,3 +295,26 @@ fn earlier_rules_and_then_an_activation() {
         Takeover Deleveraged",
     );
 }
+
+#[test]
+fn requests_with_the_names_of_fix() {
+    let name = |request: &mut Request| {
+        let (seq, first) = (request.id.seq % 100_000, request.ops.first()?);
+        let naming = match first {
+            Op::Place { .. } => Naming::First(Millis(1_000 * seq)),
+            _ => Naming::Later(GivenName { id: ClientOrderId(seq), tag: OrderTag(seq.into()) }),
+        };
+        (request.ops.len() == 1 || seq % 10 == 0).then(|| request.ops.push(Op::Name(naming.into())))
+    };
+    let history = |seed| {
+        let mix = Mix { size: 1, admin: 1, extreme: 0, calls: 0, restores: 0 };
+        let mut steps = generate::history(seed, mix);
+        for step in &mut steps {
+            if let Step::Request(request) = step {
+                name(request);
+            }
+        }
+        steps
+    };
+    agree_on(history, 0..30, "Named Replaced Cancelled Gone NotPermitted Resumed");
+}
