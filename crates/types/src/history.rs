@@ -6,12 +6,16 @@
 
 mod amends;
 mod draws;
+mod facts;
 mod findings;
 mod restore;
+mod settings;
 
 pub use amends::{Amends, Memo, Moment, Right, is_within};
+pub use facts::Fact;
 pub use findings::{Findings, Gain, Headway, PastBlocks, PastDeposit, PastMovement};
 pub use restore::{PaidOut, Restore, Retake, WithdrawalHold, WithdrawalsInfo};
+pub use settings::{Setting, SettingName};
 
 use crate::{NodeId, PublicKey, feed::BlockId, units::Millis};
 use serde::{Deserialize, Serialize};

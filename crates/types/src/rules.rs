@@ -204,6 +204,12 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A replica that joins late carries [stricter settings and closings](crate::Amends::actions) over, as the founders
+    /// of a restore do. Before, it only listed them.
+    pub fn carries_settings_late(self) -> bool {
+        self >= Self(8)
+    }
+
     /// A restore [branches](crate::Entry::Branch) off at the last block that is sure, and shuts out
     /// every older session. Before, it forked at the log's end, and shut out only nonces.
     pub fn amends_restores(self) -> bool {

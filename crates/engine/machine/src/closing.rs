@@ -64,8 +64,10 @@ impl Closings {
         self.open.contains_key(&(Letter, account))
     }
 
-    pub fn under_way(&self) -> impl Iterator<Item = &ClosingTerms> {
-        self.open.values().map(|it| &it.0.terms)
+    /// Each with whether it is complete.
+    pub fn all_terms(&self) -> impl Iterator<Item = (&ClosingTerms, bool)> {
+        let open = self.open.values().map(|it| (&it.0.terms, false));
+        open.chain(self.closed.values().map(|it| (&it.0.terms, true)))
     }
 
     fn set(&mut self, closing: &Closing) {

@@ -18,6 +18,7 @@ impl Machine {
         let scope = account.map_or(FirmScope::Family(master), FirmScope::Account);
         let changed = self.exchange.changed_firm_limits(scope, changes)?;
         self.emit(master, Event::Done);
+        self.note_firms_decisions(scope, changes);
         if let Some(limits) = changed {
             self.tell_memo(Memo::FirmLimits { scope, limits: limits.clone() });
             self.set_firm_limits(scope, limits);

@@ -73,7 +73,7 @@ pub use records::BadRecord;
 pub use restore::ending::{Ending, Retaken};
 pub use restore::forks::Span;
 pub use restore::late_changes::LateChanges;
-pub use restore::later_settings::Setting;
+pub use restore::later_settings::Change;
 pub use restore::redoing::Redone;
 pub use restore::retaking::LateMoney;
 pub use restore::roster::{Amended, Roster};

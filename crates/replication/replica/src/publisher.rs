@@ -135,8 +135,7 @@ impl Logic for Publisher {
         match mail {
             ToPublisher::Output(output) => {
                 let workers = self.workers_for(output.events(), output.is_slow());
-                let is_noted =
-                    self.has_noter && output.has_event(kestrel_records::outlasts_a_restore);
+                let is_noted = self.has_noter && output.has_event(Event::outlasts_a_restore);
                 let mut publish = |part: Chunk| {
                     if is_noted {
                         world.send(ToSifter(part.clone()));

@@ -6,6 +6,8 @@
 //! the whole log  Fork     [Seal]   Requests                                                            rules 1 to 3
 //! ```
 //!
+//! A change of members follows if the log has observers that no founder's cluster file lists, since those could never link.
+//!
 //! Earlier rules end so only if they are [kept](Findings::rules_after). Otherwise empty blocks lead to the next
 //! boundary, where the newest rules are activated, and `Restore` follows.
 
@@ -15,7 +17,7 @@ use kestrel_disk::Disk;
 use kestrel_log::*;
 use kestrel_types::{BlockNumber, Entry, Findings, HistoryId, NodeId, Rules};
 use serde::{Deserialize, Serialize};
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 /// How a log is to go on in a new history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +39,24 @@ impl Sequel {
     /// How many entries it adds to a log that ends here.
     pub(crate) fn adds(&self, end: &Position) -> u64 {
         let rules = self.findings.rules_after(end.cursor.rules);
-        1 + lead_in(end.cursor, rules).len() as u64 + Ending::length(rules, &self.findings)
+        1 + lead_in(end.cursor, rules).len() as u64
+            + Ending::length(rules, &self.findings)
+            + u64::from(self.members_after(&end.membership).is_some())
+    }
+
+    /// The observers that the new history leaves out.
+    pub fn unlisted_observers(&self, members: &Membership) -> BTreeSet<NodeId> {
+        let listed = &self.findings.listed;
+        if listed.is_empty() { BTreeSet::new() } else { &members.observers - listed }
+    }
+
+    /// The members without those, if there are any.
+    fn members_after(&self, members: &Membership) -> Option<Membership> {
+        let (unlisted, mut after) = (self.unlisted_observers(members), members.clone());
+        after.observers.retain(|id| !unlisted.contains(id));
+        after.addresses.retain(|id, _| !unlisted.contains(id));
+        after.removed.extend(&unlisted);
+        (!unlisted.is_empty()).then_some(after)
     }
 }
 
@@ -168,6 +187,7 @@ fn entries(
     bodies.extend(read_whole(reader, kept, end)?.into_iter().map(|it| it.body));
     let Ending { entries, rules, .. } = ending()?;
     bodies.extend(lead_in(last.cursor, rules).into_iter().chain(entries).map(Body::Venue));
+    bodies.extend(sequel.members_after(&last.membership).map(Body::Members));
     let entry = |(index, mut body)| {
         if let Body::Members(members) = &mut body {
             members.index = index;

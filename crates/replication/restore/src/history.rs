@@ -146,6 +146,12 @@ pub enum Claim {
     Reserved11(codec::Reserved),
     #[doc(hidden)]
     Reserved12(codec::Reserved),
+    #[doc(hidden)]
+    Reserved13(codec::Reserved),
+    #[doc(hidden)]
+    Reserved14(codec::Reserved),
+    #[doc(hidden)]
+    Reserved15(codec::Reserved),
     /// It is of a history that it helped to restore, with [`Running::findings`].
     Founded(Box<Running>, Box<Findings>),
     /// It has been restored, and waits for the other founders.

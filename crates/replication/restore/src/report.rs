@@ -1,6 +1,6 @@
 //! Tells the operator what a restore does, and what it leaves to be done.
 
-use kestrel_machine::{Amended, Ending, Redone, Retaken, Setting, key_start};
+use kestrel_machine::{Amended, Change, Ending, Redone, Retaken, key_start};
 use kestrel_types::{decimal::Scale, *};
 use serde_json::Value;
 
@@ -50,7 +50,7 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
     lines.extend(ending.sub_accounts.iter().map(|(account, master)| {
         format!(
             "account {account} was a sub-account of account {master}. It is now an account of its own, \
-             with that one's status and ceilings"
+             with that one's status and ceilings, and its family's kill switch and limits"
         )
     }));
     lines.extend(ending.of_debtors.iter().map(|account| {
@@ -104,12 +104,17 @@ pub fn describe_ending(ending: &Ending) -> Vec<String> {
 }
 
 fn describe_amended(
-    Amended { reserved, revoked, operators, orphans, ops, agents_ends, .. }: &Amended,
+    Amended { reserved, revoked, replaced, operators, orphans, ops, agents_ends, .. }: &Amended,
     closed: &[AccountId],
 ) -> Vec<String> {
     let mut lines = Vec::new();
-    for (account, KeyId(key)) in revoked {
-        lines.push(format!("key {key} of account {account} was revoked later, and stays so"));
+    for (account, key) in revoked {
+        lines.push(match *account == AccountId::VENUE && replaced.contains(key) {
+            true => format!(
+                "the operator's key {key} is not in the cluster file, and has no rights here"
+            ),
+            false => format!("key {key} of account {account} was revoked later, and stays so"),
+        });
     }
     for (account, KeyId(key)) in agents_ends.keys() {
         lines
@@ -262,7 +267,7 @@ fn describe_retaken(retaken @ Retaken { paid, taken }: &Retaken, ending: &Ending
 }
 
 /// One line for each field that was changed.
-fn describe_setting(Setting { own, later, kept }: &Setting) -> Vec<String> {
+fn describe_setting(Change { own, later, kept }: &Change) -> Vec<String> {
     let (what, [own, later, kept]) =
         (name_and_fields(later).0, [own, later, kept].map(name_and_fields));
     let Value::Object(fields) = later.1 else { return Vec::new() };
@@ -283,17 +288,17 @@ fn describe_setting(Setting { own, later, kept }: &Setting) -> Vec<String> {
     changed.map(line).collect()
 }
 
-fn name_and_fields(setting: &Admin) -> (String, Value) {
+fn name_and_fields(setting: &Setting) -> (String, Value) {
     use serde_json::json;
     match setting {
-        Admin::SetTerms { market, terms } => (format!("market {market}"), json!(terms)),
-        Admin::SetPositionCap { market, value } => {
+        Setting::Terms(market, terms) => (format!("market {market}"), json!(terms)),
+        Setting::PositionCap(market, value) => {
             (format!("market {market}"), json!({"cap": money(*value)}))
         }
-        Admin::HoldTakers { market, holds } => {
+        Setting::HoldsTakers(market, holds) => {
             (format!("market {market}"), json!({"holds_takers": holds}))
         }
-        Admin::SetSafeguards(on) => {
+        Setting::Safeguards(on) => {
             let Safeguards { daily_cap, approval_above } = on.unwrap_or_default();
             let [cap, above] =
                 [daily_cap, approval_above].map(|it| it.map_or("none".into(), money));
@@ -302,16 +307,14 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
                 json!({"on": on.is_some(), "daily_cap": cap, "approval_above": above}),
             )
         }
-        Admin::SetFeeTiers(tiers) => {
-            ("the fee tiers".into(), json!({"table in millionths": tiers}))
-        }
-        Admin::SetFeeTier { account, tier } => {
+        Setting::FeeTiers(tiers) => ("the fee tiers".into(), json!({"table in millionths": tiers})),
+        Setting::FeeTier(account, tier) => {
             (format!("account {account}"), json!({"fee_tier": tier}))
         }
-        Admin::SetAccountLimits { account, limits } => {
+        Setting::AccountLimits(account, limits) => {
             (format!("the limits of account {account}"), serde_json::json!(limits))
         }
-        Admin::KeepFirmLimits { scope, limits } => {
+        Setting::Firm(scope, limits) => {
             let [order, position] =
                 [limits.order_max, limits.position_max].map(|it| it.map_or("none".into(), money));
             let fields = json!({
@@ -322,19 +325,28 @@ fn name_and_fields(setting: &Admin) -> (String, Value) {
             });
             (format!("the firm's own limits for {scope}"), fields)
         }
-        Admin::SetAccountCeilings { account, ceilings } => {
+        Setting::Ceilings(account, ceilings) => {
             (format!("the ceilings of account {account}"), json!(ceilings))
         }
-        Admin::SetUpgradeDelay(delay) => ("upgrades".into(), json!({"least delay in ms": delay})),
-        Admin::SetLimits(limits) => ("the venue's limits".into(), json!(limits)),
-        Admin::SetGuards(guards) => ("the guards".into(), json!(guards)),
-        _ => Default::default(),
+        Setting::UpgradeDelay(delay) => ("upgrades".into(), json!({"least delay in ms": delay})),
+        Setting::Limits(limits) => ("the venue's limits".into(), json!(limits)),
+        Setting::Guards(guards) => ("the guards".into(), json!(guards)),
+        Setting::RecoveryDelay(delay) => ("recoveries".into(), json!({"delay in ms": delay})),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_operators_key_that_the_cluster_file_replaces_is_not_said_to_have_been_revoked() {
+        let revoked = [0, 1].map(|it| (AccountId::VENUE, KeyId(it))).into();
+        let amended = Amended { revoked, replaced: [KeyId(0)].into(), ..Amended::default() };
+        let lines = describe_amended(&amended, &[]);
+        assert!(lines[0].contains("key 0 is not in the cluster file"), "{lines:?}");
+        assert!(lines[1].contains("key 1 of account 0 was revoked later"), "{lines:?}");
+    }
 
     #[test]
     fn no_owner_is_advised_for_an_account_that_stays_closed() {

@@ -94,6 +94,7 @@ impl Testimony {
     /// Its archive may not go back to the backup.
     fn note_state(&mut self, state: &Verified) {
         self.0.flows.note_lineage(&state.lineage);
+        self.2.gains.extend(state.roster.proceedings_at(end_of(state)));
         self.2.states.push((state.lineage.clone(), end_of(state).1, codec::encode(&state.roster)));
     }
 
@@ -213,8 +214,8 @@ impl Restored<'_> {
             );
             return Ok(None);
         }
-        // Its roster has neither.
-        told.gains.retain(|it| matches!(it.1, Gain::Closing(..) | Gain::Recovery(..)));
+        // Its state has the keys and the code, but shows no step that left no trace there.
+        told.gains.retain(|it| it.1.is_a_step());
         findings.gains.extend(told.gains);
         findings.merge(own.learn_rights_from((&later.roster, end_of(&later)), &findings.amends));
         let end = (history, later.extent().end);

@@ -218,10 +218,22 @@ impl RestoreArgs {
         let ends = continuous.map(|it| self.fetch_ends(it, state, &mut found)).transpose()?;
         self.read_folders(&ends.unwrap_or_default(), &restored, &mut found)?;
         found.recall_unsure_deposits(&earlier);
+        // An earlier restore may have had the only folder that told of a veto.
+        let kept = (state.lineage.history(), restored.after);
+        found
+            .findings
+            .gains
+            .extend(earlier.gains.into_iter().filter(|it| it.0 > kept && it.1.is_a_step()));
         found.findings.kept_deposits = self.kept_deposits(&restored, &found, earlier.deposits);
         *sequel.findings = found.into_findings();
         sequel.findings.told_to = sequel.findings.told_to.max(state.end.cursor.block);
         sequel.findings.keeps_rules = self.keep_rules;
+        sequel.findings.listed = cluster.replicas.iter().map(|it| it.id).collect();
+        for id in sequel.unlisted_observers(&state.end.membership) {
+            remark!(
+                "observer {id} is not in the cluster file, and is no member of the new history"
+            );
+        }
         let ending =
             plan((disk.clone(), &log), &sequel.findings, HistoryId::ORIGINAL, load_threads())?;
         ensure!(
@@ -427,6 +439,7 @@ impl RestoreArgs {
         let mut notes = all.into_notes();
         found.read_tails();
         notes.merge(found.notes());
+        notes.gains.extend(found.findings.gains.iter().filter(|it| it.1.is_a_step()).cloned());
         // Replicas would take these for unlisted.
         notes.unsure_deposits = notes.deposits.extract_if(.., |it| found.is_unsure(it.0)).collect();
         let store = Store::new(&self.own_records()?, restored.cluster);

@@ -103,16 +103,10 @@ impl Abandoned {
             }
             self.flows.note_update(at, &update);
             self.findings.note_account(update.head.account);
-            for event in &update.events {
-                match event {
-                    Event::AccountOpened(account) => self.findings.note_account(*account),
-                    Event::Administered(it) if matches!(**it, Admin::OpenAccount { .. }) => {}
-                    _ => self.note_event(
-                        event,
-                        (update.head.account, update.head.answer.is_some()),
-                        at,
-                    ),
-                }
+            // Another of its events has the number of an account that was opened.
+            let is_opening = |it: &&Event| matches!(it, Event::Administered(it) if matches!(**it, Admin::OpenAccount { .. }));
+            for event in update.events.iter().filter(|it| !is_opening(it)) {
+                self.note_event(event, (update.head.account, update.head.answer.is_some()), at);
             }
         }
         Ok(())
@@ -355,7 +349,8 @@ impl Abandoned {
         }
         self.flows.note_row(at.0, cells)?;
         use RecordKind::*;
-        if matches!(cells.kind()?, Key | Action | Receipt) {
+        // These are most rows, and they tell nothing more.
+        if !matches!(cells.kind()?, Fill | Removal | Funding | Gas | Program | Balance) {
             self.note_event(&cells.record()?.event, (account, cells.request()?.is_some()), at);
         }
         Ok(())

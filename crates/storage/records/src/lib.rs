@@ -62,7 +62,7 @@ pub use location::{Location, REQUEST_TIMEOUT, local_path};
 pub use part::PART_BLOCKS;
 pub use payouts::{Notes, Payout, Payouts};
 pub use peers::Holdings;
-pub use recent::{Recent, Sieve, outlasts_a_restore};
+pub use recent::{Recent, Sieve};
 pub use recorder::{Recorder, Source, Stock, Usage, WISHES_MAX, Wish};
 pub use recorder::{is_live, moved_to};
 pub use register::{REGISTER_FILE, Register};

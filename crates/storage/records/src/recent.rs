@@ -20,15 +20,6 @@ const FOLDERS_PAUSE: Duration = Duration::from_millis(100);
 /// A bucket charges for each request.
 const BUCKETS_PAUSE: Duration = Duration::from_secs(1);
 
-/// Whether a restore needs to know of an event.
-pub fn outlasts_a_restore(event: &Event) -> bool {
-    use {Event::*, TransferReason as Reason};
-    matches!(event, Transfer { reason: Reason::Deposit | Reason::Withdrawal, .. })
-        || matches!(event, Moved(it) if !it.repeat)
-        || matches!(event, KeyAdded(_) | KeyRevoked(_) | Memo(_))
-        || matches!(event, AccountOpened(_) | Administered(_) | ProgramChanged(_))
-}
-
 /// A file, whose name says all this.
 #[derive(Clone, Copy)]
 struct Note {
@@ -133,7 +124,7 @@ impl Sieve {
             return false;
         }
         let updates = chunk.updates.iter().flatten();
-        let needed = updates.filter(|it| it.events.iter().any(outlasts_a_restore));
+        let needed = updates.filter(|it| it.events.iter().any(Event::outlasts_a_restore));
         let mut sifted = self.sifted.lock();
         let was_empty = sifted.is_empty();
         keep_newest(&mut sifted, needed.map(|it| (chunk.block, it)));
@@ -253,6 +244,39 @@ mod tests {
                 catalog.add(Part::first_of(Span(span).blocks(), lineage), lineage)
             });
         }
+    }
+
+    #[test]
+    fn a_restore_learns_of_a_veto_and_a_closing_from_the_notes_alone() {
+        let store = Store::on_disk(Arc::new(kestrel_disk::SimDisk::new(0)), "records");
+        let records = Arc::new(Records::new(store.clone(), Lineage::default()));
+        records.list().unwrap();
+        let (account, key, due) = (AccountId(1), PublicKey::Ed25519([7; 32]), BlockNumber(9));
+        let recovery = KeyRecovery { account, key, proposer: KeyId(0), approver: KeyId(1), due };
+        let terms =
+            ClosingTerms { account, destination: "DE02".parse().unwrap(), slippage: Ppm(0) };
+        let events = [
+            Event::Recovery(RecoveryStep { recovery, stage: RecoveryStage::Vetoed }.into()),
+            Event::Closing(
+                Closing { terms: terms.clone(), stage: ClosingStage::Closed, request: None }.into(),
+            ),
+        ];
+        let update = |(seq, event)| Update {
+            head: UpdateHead { account, seq: UpdateSeq(seq), answer: None },
+            events: [event].into(),
+        };
+        let (block, updates) = (BlockId::FIRST, Vec::from_iter((1..).zip(events).map(update)));
+        let mut recent = Recent::new(records);
+        recent.sieve().add(&Chunk { block, updates: updates.iter().collect(), ..Chunk::default() });
+        recent.work().unwrap();
+
+        let mut found = crate::Abandoned::new(Lineage::default(), BlockId::default(), Millis(0));
+        found.read(&store).unwrap();
+        let steps = Vec::from_iter(found.findings.gains.into_iter().map(|it| it.1));
+        assert_eq!(
+            steps,
+            [Gain::Closing(Headway::Done, terms), Gain::Recovery(Headway::Stopped, account, key)]
+        );
     }
 
     #[test]

@@ -160,6 +160,20 @@ impl Model {
         }
     }
 
+    pub(crate) fn has_nothing_left(&self, who: AccountId) -> bool {
+        let (exchange, withdrawals) = (&self.now.exchange, &self.now.exchange.withdrawals);
+        let is_empty = |member: &AccountId| {
+            let account = exchange.account_info(*member).expect("it exists");
+            account.total_collateral() == Atoms::ZERO
+                && account.positions.iter().all(|it| it.lots.0 == 0)
+                && withdrawals.owed_by(*member) == 0
+                && withdrawals.debts.between.keys().all(|it| it.1 != *member)
+        };
+        exchange.with_sub_accounts(who).iter().all(is_empty)
+            && withdrawals.pending().all(|it| it.withdrawal.account != who)
+            && self.check_untied(who).is_ok()
+    }
+
     /// A restore does, for an account that was closed in an abandoned block.
     pub(crate) fn keep_closed(&mut self, terms: &ClosingTerms) {
         if self.check_customer(terms.account).is_ok() {

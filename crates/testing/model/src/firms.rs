@@ -35,6 +35,8 @@ impl Model {
             }
         }
         exchange.tell(who, Event::Done);
+        self.decide(changes.iter().map(|it| crate::late_settings::Matter::of_firm(scope, it)));
+        let exchange = &mut self.now.exchange;
         if limits != *exchange.firm_limits(scope) {
             let memo = Memo::FirmLimits { scope, limits: limits.clone() };
             exchange.tell(AccountId::VENUE, Event::Memo(memo.into()));

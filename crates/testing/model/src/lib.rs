@@ -20,6 +20,7 @@ mod held;
 mod host;
 mod inherit;
 mod keys;
+mod late_settings;
 mod memory;
 mod movements;
 mod numbering;
@@ -92,6 +93,8 @@ pub struct Model {
     renumbered: Vec<HistoryId>,
     /// The abandoned changes of rights that have counted.
     counted: Vec<(Right, Moment, bool)>,
+    /// The same for settings and closings, with what requests have set since.
+    settled: Vec<(late_settings::Matter, Moment)>,
     /// What the open fast block is to tell of the members and rules.
     lineup: Option<Lineup>,
     last: BlockHead,
@@ -137,6 +140,7 @@ impl Model {
             numbering: numbering::Numbering::after(&[]),
             renumbered: Vec::new(),
             counted: Vec::new(),
+            settled: Vec::new(),
             lineup: None,
             last: BlockHead::default(),
             open: Block::default(),

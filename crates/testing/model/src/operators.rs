@@ -16,7 +16,7 @@ pub struct Operators {
     totals: BTreeMap<KeyId, (u64, i128)>,
     /// For each deposit whose last reversal a key made alone, that key and the day.
     pub reversers: BTreeMap<Reference, (KeyId, u64)>,
-    safeguards: Option<Safeguards>,
+    pub safeguards: Option<Safeguards>,
     pub proposals: Vec<Proposal>,
     proposed: u64,
 }

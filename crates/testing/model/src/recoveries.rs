@@ -29,7 +29,7 @@ impl Recoveries {
     }
 
     /// The longest of the one that the account was opened under, and all later ones.
-    fn delay_of(&self, who: AccountId) -> Millis {
+    pub fn delay_of(&self, who: AccountId) -> Millis {
         let apply =
             |own: Millis, &(next, set): &(_, _)| if who >= next { set } else { own.max(set) };
         self.delays.iter().fold(Millis(7 * DAY_MS), apply)

@@ -3,8 +3,8 @@
 //! These cases are too rare for that page:
 //!
 //! - A revoked key stays revoked in sub-accounts too, and cannot be added again. An agent's earlier end stays.
-//! - A sub-account that the backup lacks becomes an empty account of its own. It has its master's status and ceilings,
-//!   and is at least reduce-only if that master owes.
+//! - A sub-account that the backup lacks becomes an empty account of its own. It has its master's status and ceilings
+//!   and its family's limits, and is at least reduce-only if that master owes.
 //! - An operator's key that the cluster file lists, and that lacked some role, keeps `cluster` alone. The file's keys
 //!   are in force if one is new and one that still holds `cluster` is gone.
 //! - If safeguards are left on with one full key, that key can add a second alone. Each confirmation, reversal or
@@ -18,7 +18,7 @@
 //! - A replica that joins late also reapplies revocations, restrictions and hand-overs. It leaves alone any right that
 //!   a request has given since, and changes no operator's key if no full key would be left.
 
-use crate::{Model, exchange::need, slow_lane::Lanes};
+use crate::{Model, exchange::need, late_settings::Matter, slow_lane::Lanes};
 use kestrel_types::*;
 use std::collections::BTreeSet;
 
@@ -160,6 +160,7 @@ impl Model {
         self.restores.insert(exchange.history, self.amended);
         self.renumbered.extend((exchange.generation > 0).then_some(exchange.history));
         self.counted.extend(&amends.rights);
+        self.count_actions(&amends.actions);
         self.cancel_recoveries();
         self.being_closed().into_iter().for_each(|it| self.stop_closing(it));
         self.make_amends(amends);
@@ -201,11 +202,17 @@ impl Model {
         }
         self.counted.extend(&amends.rights);
         self.make_amends(&amends);
+        self.carry_over(&amends.actions);
     }
 
     /// A latecomer leaves alone what a request has given, by the events from this place on.
     pub(crate) fn count_what_is_given(&mut self, from: usize) {
         let now = (self.now.exchange.history, self.last.id.next());
+        let settings = self.now.exchange.events[from..].iter().filter_map(|it| match &it.1 {
+            Event::Administered(action) => Some(Matter::Setting(action.setting()?.name())),
+            _ => None,
+        });
+        self.decide(Vec::from_iter(settings));
         let events = self.now.exchange.events[from..].iter().filter(|_| self.amended.is_some());
         for (right, is_given) in Vec::from_iter(events.flat_map(|it| rights_decided_by(&it.1))) {
             self.counted.retain(|it| !count_as_one(it.0, right));
@@ -214,6 +221,12 @@ impl Model {
     }
 
     fn is_news(&self, right: Right, changed: Moment) -> bool {
+        self.was_missed(right, changed)
+            && !self.counted.iter().any(|it| count_as_one(it.0, right) && it.1 >= changed)
+    }
+
+    /// Whether the restore that abandoned a change did not read it, and both histories have what it is about.
+    pub(crate) fn was_missed(&self, right: Right, changed: Moment) -> bool {
         let abandoning = self.restores.iter().find(|it| *it.0 > changed.0);
         let Some((history, &Some((known, accounts, markets)))) = abandoning else { return false };
         let was_there = |who| self.now.exchange.account_ids()[..accounts].contains(&who);
@@ -234,9 +247,7 @@ impl Model {
             Right::Open(market) | Right::Unhalted(market) => usize::from(market.0) < markets,
         };
         let was_read = changed.0 == known.0 && changed.1 <= known.1;
-        is_shared
-            && !was_read
-            && !self.counted.iter().any(|it| count_as_one(it.0, right) && it.1 >= changed)
+        is_shared && !was_read
     }
 
     /// Moves the floor of nonces at a close.
@@ -465,7 +476,7 @@ impl Model {
     }
 
     /// Does what an operator might have.
-    fn act(&mut self, admin: Admin) {
+    pub(crate) fn act(&mut self, admin: Admin) {
         let (deposits, result_at) =
             (self.now.exchange.net_deposits, self.now.exchange.events.len());
         let op = Op::Admin(admin.clone().into());

@@ -46,6 +46,18 @@ pub enum Right {
 }
 
 impl Right {
+    /// Whether each right in a market holds under a status.
+    pub fn of_market(market: MarketId, status: MarketStatus) -> [(Self, bool); 2] {
+        let is_open = status == MarketStatus::Open;
+        let is_unhalted = is_open || status == MarketStatus::CancelOnly;
+        [(Self::Open(market), is_open), (Self::Unhalted(market), is_unhalted)]
+    }
+
+    /// Whether each right of an operator's key holds, if it has these roles.
+    pub fn of_operator(key: PublicKey, roles: &OperatorRoles) -> [(Self, bool); 4] {
+        OperatorRole::ALL.map(|role| (Self::Holds(key, role), roles.contains(&role)))
+    }
+
     /// Whether these rules have it.
     pub fn exists_under(self, rules: Rules) -> bool {
         match self {
@@ -98,9 +110,13 @@ pub struct Amends {
     pub revoked: BTreeSet<(AccountId, KeyId)>,
     /// The others. Their accounts lose them, and can never add them.
     pub barred: BTreeSet<(AccountId, PublicKey)>,
-    /// Unused, and empty in every log.
     #[doc(hidden)]
-    pub draws: BTreeSet<super::draws::Draw>,
+    pub draws: super::draws::Draws,
+    /// The last values of settings, as the actions that set them. An [`Admin::CloseAccount`] stands for a closing that
+    /// was complete. An [`Entry::Addendum`] carries them over, and a [`Restore`] only notes that they have counted.
+    /// Since rules 8.
+    #[serde(default)]
+    pub actions: Vec<(Moment, Admin)>,
     /// When each right last changed, and whether it held afterwards.
     pub rights: BTreeSet<(Right, Moment, bool)>,
     /// Sessions that ran ahead of their time, so that the time of the restore does not shut them out.
@@ -128,6 +144,7 @@ impl Amends {
         self.revoked.extend(other.revoked);
         self.barred.extend(other.barred);
         self.operators.extend(other.operators);
+        self.actions.extend(other.actions);
         other.rights.into_iter().for_each(|(right, at, holds)| self.note_right(right, at, holds));
         other.sessions.into_iter().for_each(|(who, key, id)| self.keep_highest(who, key, id));
     }
@@ -135,14 +152,16 @@ impl Amends {
     /// The part that holds in any history and can be applied any number of times: no number is given back, and
     /// neither is a key. A state notes which changes of rights it has had.
     pub fn lasting(&self) -> Self {
-        let Self { accounts, markets, added, barred, rights, operators, .. } = self.clone();
-        Self { accounts, markets, added, barred, rights, operators, ..Self::default() }
+        let Self { accounts, markets, added, barred, actions, rights, operators, .. } =
+            self.clone();
+        Self { accounts, markets, added, barred, actions, rights, operators, ..Self::default() }
     }
 
     /// The part that these rules know, and their releases can read.
     pub fn under(mut self, rules: Rules) -> Self {
         self.rights.retain(|it| it.0.exists_under(rules));
-        Self { draws: BTreeSet::new(), ..self }
+        self.actions.retain(|_| rules.carries_settings_late());
+        self
     }
 
     /// Notes that an account exists.
@@ -164,97 +183,18 @@ impl Amends {
         self.markets = self.markets.max(u32::from(market.0) + 1);
     }
 
-    /// Notes an event of an account. Those of one block must come in their order. A revocation
-    /// counts by its memo.
-    pub fn note_event(&mut self, (account, at): (AccountId, Moment), event: &Event, now: Millis) {
-        match *event {
-            Event::KeyAdded(key) => self.note_key(account, key),
-            Event::Receipt(ref receipt) if receipt.outcome.is_ok() => {
-                receipt.program.into_iter().for_each(|it| self.note_account(it));
-            }
-            Event::Administered(ref admin) => self.note_action(admin, at),
-            Event::ProgramChanged(ref it) if account == AccountId::VENUE => {
-                let own = |owner| Right::Own { program: it.program, owner };
-                match it.change {
-                    ProgramChange::Paused(paused) => {
-                        self.note_right(Right::Unpaused(it.program), at, !paused)
-                    }
-                    ProgramChange::Delay(delay) => self.note_right(
-                        Right::UpgradeSooner { program: it.program, delay },
-                        at,
-                        false,
-                    ),
-                    ProgramChange::HandedOver(heir) => {
-                        self.note_right(own(it.by), at, false);
-                        heir.inspect(|heir| self.note_right(own(*heir), at, true));
-                    }
-                    _ => {}
-                }
-            }
-            Event::Memo(ref memo) => match **memo {
-                Memo::Viewer { account, viewer, sees } => {
-                    self.note_right(Right::View { account, viewer }, at, sees);
-                }
-                Memo::Permit { account, permission, allowed } => {
-                    self.note_right(Right::Permitted(account, permission), at, allowed);
-                }
-                Memo::AgentEnd { account, agent, until } => {
-                    self.note_right(Right::Outlast { account, agent, until }, at, false);
-                }
-                Memo::Ahead { account, key, until } => self.note_session(account, key, until, now),
-                Memo::Revoked { account, public, .. } => _ = self.barred.insert((account, public)),
-                Memo::SubAccount { .. } | Memo::FirmLimits { .. } => {}
-            },
-            _ => {}
-        }
-    }
-
-    fn note_action(&mut self, admin: &Admin, at: Moment) {
-        match *admin {
-            // With a deposit it has a record of its own.
-            Admin::OpenAccount { deposit: Atoms::ZERO, .. } => self.unnumbered += 1,
-            Admin::SetStatus { market, status } => self.note_status(market, at, status),
-            Admin::SetOperator { key, ref roles } => self.note_roles(key, at, roles),
-            Admin::SettleMarket { market, .. } => {
-                self.note_status(market, at, MarketStatus::Settled);
-            }
-            Admin::PauseProgram { program, paused } => {
-                self.note_right(Right::Run(program), at, !paused);
-            }
-            Admin::SetTwoStepWithdrawals { on } => {
-                self.note_right(Right::OneStepWithdrawals, at, !on)
-            }
-            Admin::SetAccountStatus { account, status } => {
-                for restriction in AccountStatus::RESTRICTIONS {
-                    self.note_right(
-                        Right::Unrestricted(account, restriction),
-                        at,
-                        status < restriction,
-                    );
-                }
-            }
-            Admin::SetAccountLimits { account, limits } => {
-                self.note_right(Right::OwnLimits(account), at, limits != AccountLimits::default());
-            }
-            _ => {}
-        }
-    }
-
     /// Notes what an operator's key held from then on.
     pub fn note_roles(&mut self, key: PublicKey, at: Moment, roles: &OperatorRoles) {
-        for role in OperatorRole::ALL {
-            self.note_right(Right::Holds(key, role), at, roles.contains(&role));
-        }
+        Right::of_operator(key, roles).into_iter().for_each(|it| self.note_right(it.0, at, it.1));
     }
 
     /// Notes what a market accepted from then on.
     pub fn note_status(&mut self, market: MarketId, at: Moment, status: MarketStatus) {
-        let is_open = status == MarketStatus::Open;
-        self.note_right(Right::Open(market), at, is_open);
-        self.note_right(Right::Unhalted(market), at, is_open || status == MarketStatus::CancelOnly);
+        Right::of_market(market, status).into_iter().for_each(|it| self.note_right(it.0, at, it.1));
     }
 
-    fn change_of(&self, right: Right) -> Option<(Right, Moment, bool)> {
+    /// A right's last change.
+    pub fn change_of(&self, right: Right) -> Option<(Right, Moment, bool)> {
         let first = (right, Moment::default(), false);
         self.rights.range(first..).next().copied().filter(|it| it.0 == right)
     }
@@ -295,6 +235,24 @@ impl Amends {
             && self.added.is_empty()
             && self.revoked.is_empty()
             && self.barred.is_empty()
+            && self.actions.is_empty()
             && self.rights.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn amends_without_actions_have_the_forms_that_the_last_release_reads() {
+        let operators = [PublicKey::Address([7; 20])].into();
+        let amends = Amends { operators, ..Amends::default() };
+        assert_eq!(codec::encode(&amends), [&[0; 12][..], &[1, 1], &[7; 20]].concat());
+        let mut json = serde_json::to_value(&amends).unwrap();
+        assert_eq!(json["draws"], serde_json::json!([]));
+        json["draws"] = serde_json::json!([{"series": "accounts"}]);
+        json.as_object_mut().unwrap().remove("actions");
+        assert_eq!(serde_json::from_value::<Amends>(json).unwrap(), amends);
     }
 }

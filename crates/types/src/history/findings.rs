@@ -41,6 +41,16 @@ pub enum Gain {
     Recovery(Headway, AccountId, PublicKey),
 }
 
+impl Gain {
+    /// Whether it is a step of a closing or of a recovery.
+    pub fn is_a_step(&self) -> bool {
+        match self {
+            Self::Closing(..) | Self::Recovery(..) => true,
+            Self::Key(..) | Self::Code(..) => false,
+        }
+    }
+}
+
 /// How far a closing or a recovery has got. Of several steps in one block, the greatest counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -100,6 +110,8 @@ pub struct Findings {
     pub deposits: Vec<PastDeposit>,
     /// Those of the restored state that have the amount of any of them.
     pub kept_deposits: BTreeSet<PastDeposit>,
+    /// The replicas in the founders' cluster files, if `restore` has read those.
+    pub listed: BTreeSet<NodeId>,
 }
 
 impl Findings {
@@ -121,6 +133,7 @@ impl Findings {
         self.read.extend(other.read);
         self.note_deposits(other.deposits);
         self.kept_deposits.extend(other.kept_deposits);
+        self.listed.extend(other.listed);
         self.keeps_rules |= other.keeps_rules;
         other.settings.into_iter().for_each(|(at, action)| self.note_setting(at, &action));
         self.committed = self.committed.max(other.committed);
@@ -179,10 +192,6 @@ impl Findings {
     /// The rules that a restore ends under, given those of its log. Only the newest carry everything over, so
     /// the last release's stay only if they are kept, or if nothing is known to need more. Older ones never stay.
     pub fn rules_after(&self, restored: Rules) -> Rules {
-        let restricts = |it: &Admin| {
-            use Admin::*;
-            matches!(it, SetSafeguards(Some(_)) | SetAccountCeilings { .. } | KeepFirmLimits { .. })
-        };
         let has_lost_nothing = self.committed == u64::MAX;
         let needs_none = self.unknown_after().is_none()
             && (has_lost_nothing || self.is_end_witnessed())
@@ -190,7 +199,7 @@ impl Findings {
             && self.movements.is_empty()
             && self.unsure_paid.len() + self.unsure_movements.len() == 0
             && self.lost_beyond(restored).is_empty()
-            && !self.settings_beyond(restored).iter().any(restricts);
+            && self.settings_beyond(restored).is_empty();
         let can_stay = restored >= Rules::OLDEST_SERVED;
         if can_stay && (self.keeps_rules || needs_none) { restored } else { Rules::NEWEST }
     }
@@ -225,47 +234,30 @@ impl Findings {
         self.end = self.end.max((history, BlockId::default()));
     }
 
-    /// Notes an event of an account, as [`Amends::note_event`] does.
+    /// Notes an event of an account, but for money. Those of one block must come in their order.
     pub fn note_event(&mut self, (account, at): (AccountId, Moment), event: &Event, now: Millis) {
-        self.amends.note_event((account, at), event, now);
-        match event {
-            Event::KeyAdded(key) => {
-                self.note_slots(key.generation().min(Generation::LAST), 0);
-                self.gains.insert((at, Gain::Key(account, *key)));
-            }
-            Event::ProgramChanged(it) if let ProgramChange::Upgraded(code) = it.change => {
-                self.gains.insert((at, Gain::Code(it.program, code)));
-            }
-            Event::Closing(it) => {
-                let progress = match it.stage {
-                    ClosingStage::Stopped => Headway::Stopped,
-                    ClosingStage::Closed => Headway::Done,
-                    _ => Headway::UnderWay,
-                };
-                self.gains.insert((at, Gain::Closing(progress, it.terms.clone())));
-            }
-            Event::Recovery(it) => {
-                let progress = match it.stage {
-                    RecoveryStage::Vetoed | RecoveryStage::Cancelled => Headway::Stopped,
-                    RecoveryStage::Begun => Headway::UnderWay,
-                    RecoveryStage::Completed => Headway::Done,
-                };
-                let KeyRecovery { account, key, .. } = it.recovery;
-                self.gains.insert((at, Gain::Recovery(progress, account, key)));
-            }
-            Event::Receipt(it) if it.outcome.is_ok() => {
-                it.program.into_iter().for_each(|it| self.note_account(it));
-            }
-            Event::Memo(memo) if let Memo::SubAccount { account, master } = **memo => {
+        event.tell_facts(account, &mut |fact| match fact {
+            // Their readers match these with other events.
+            Fact::Money | Fact::Revoked(_) => {}
+            Fact::Called(account) | Fact::Opened(account) => self.note_account(account),
+            Fact::OpenedEmpty => self.amends.unnumbered += 1,
+            Fact::SubAccount(account, master) => {
                 self.note_account(account);
                 self.masters.insert(account, master);
             }
-            Event::Memo(memo) if let Memo::FirmLimits { scope, ref limits } = **memo => {
-                self.note_setting(at, &Admin::KeepFirmLimits { scope, limits: limits.clone() });
+            Fact::Listed(market) => market.into_iter().for_each(|it| self.amends.note_market(it)),
+            Fact::Barred(account, key) => _ = self.amends.barred.insert((account, key)),
+            Fact::Ahead(account, key, until) => self.amends.note_session(account, key, until, now),
+            Fact::Right(right, holds) => self.amends.note_right(right, at, holds),
+            Fact::Setting(setting) => self.note_setting(at, &setting.into()),
+            Fact::Gain(gain) => {
+                if let Gain::Key(account, key) = gain {
+                    self.amends.note_key(account, key);
+                    self.note_slots(key.generation().min(Generation::LAST), 0);
+                }
+                self.gains.insert((at, gain));
             }
-            Event::Administered(action) => self.note_setting(at, action),
-            _ => {}
-        }
+        });
     }
 
     /// Notes a withdrawal. Several sources, and several histories, may tell of the same one.
@@ -292,10 +284,19 @@ impl Findings {
         paid_in(self.paid.clone()).chain(self.namesakes.clone())
     }
 
+    fn place_of(&self, name: SettingName) -> Result<usize, usize> {
+        self.settings.binary_search_by_key(&Some(name), |it| Some(it.1.setting()?.name()))
+    }
+
+    /// A setting's last change.
+    pub fn setting(&self, name: SettingName) -> Option<&(Moment, Admin)> {
+        Some(&self.settings[self.place_of(name).ok()?])
+    }
+
     /// Notes what a setting was from then on, unless something later is known or the action sets none.
     pub fn note_setting(&mut self, at: Moment, action: &Admin) {
-        let Some(name) = action.setting() else { return };
-        match self.settings.binary_search_by_key(&Some(name), |it| it.1.setting()) {
+        let Some(setting) = action.setting() else { return };
+        match self.place_of(setting.name()) {
             Ok(place) if self.settings[place].0 <= at => {
                 self.settings[place] = (at, action.clone())
             }
@@ -309,35 +310,6 @@ fn paid_in(paid: BTreeMap<AccountId, BTreeMap<Reference, Atoms>>) -> impl Iterat
     paid.into_iter().flat_map(|(account, own)| {
         own.into_iter().map(move |(reference, amount)| PaidOut { account, reference, amount })
     })
-}
-
-impl Admin {
-    /// Tells apart the settings that actions set, if it sets one that a restore compares.
-    pub fn setting(&self) -> Option<(Option<MarketId>, u64)> {
-        match *self {
-            Self::SetLimits(_) => Some((None, 0)),
-            Self::SetGuards(_) => Some((None, 1)),
-            Self::SetFeeTiers(_) => Some((None, 2)),
-            Self::SetSafeguards(_) => Some((None, 3)),
-            Self::SetUpgradeDelay(_) => Some((None, 4)),
-            Self::SetRecoveryDelay(_) => Some((None, 5)),
-            Self::SetFeeTier { account, .. } => Some((None, 1 << 32 | u64::from(account.0))),
-            Self::SetAccountCeilings { account, .. } => {
-                Some((None, 2 << 32 | u64::from(account.0)))
-            }
-            Self::SetAccountLimits { account, .. } => Some((None, 3 << 32 | u64::from(account.0))),
-            Self::KeepFirmLimits { scope: FirmScope::Account(account), .. } => {
-                Some((None, 4 << 32 | u64::from(account.0)))
-            }
-            Self::KeepFirmLimits { scope: FirmScope::Family(master), .. } => {
-                Some((None, 5 << 32 | u64::from(master.0)))
-            }
-            Self::SetTerms { market, .. } => Some((Some(market), 0)),
-            Self::SetPositionCap { market, .. } => Some((Some(market), 1)),
-            Self::HoldTakers { market, .. } => Some((Some(market), 2)),
-            _ => None,
-        }
-    }
 }
 
 #[cfg(test)]

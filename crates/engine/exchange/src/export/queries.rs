@@ -253,6 +253,12 @@ impl Engine {
         FundInfo { account, positions, is_behind, position_caps: caps.collect() }
     }
 
+    /// A market's cap on positions, if it has one, and whether it holds takers.
+    pub fn cap_and_hold(&self, market: MarketId) -> Option<(Option<Atoms>, bool)> {
+        let Risk { position_cap, holds_takers, .. } = self.markets.get(usize::from(market.0))?.risk;
+        Some((Some(position_cap).filter(|it| *it != Risk::UNCAPPED), holds_takers))
+    }
+
     /// Adds up every account, so it is for tests and audits.
     pub fn money(&self) -> Money {
         let cross = self

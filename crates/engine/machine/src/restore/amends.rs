@@ -91,6 +91,7 @@ impl Machine {
                 || may_reuse_numbers
                 || (self.exchange.market_count() as u32) < amends.markets
                 || amends.barred.iter().any(is_unbarred)
+                || amends.actions.iter().any(|it| self.news_of(it).is_some())
                 || amends
                     .rights
                     .iter()
@@ -118,17 +119,20 @@ impl Machine {
         self.roster().amended(&news).orphans.contains(&AccountId::VENUE).then_some(spared)
     }
 
-    /// Notes the rights that a request has just given, so that no abandoned change takes them away.
+    /// Notes the rights and the settings that a request has just decided, so that no abandoned change undoes that.
     #[cold]
     pub(crate) fn note_decisions(&mut self, result_at: usize) {
         if !self.takes_addenda() || !self.rules().amends_lock_nobody_out() {
             return;
         }
-        let (mut told, now) = (Amends::default(), (self.history(), self.head.id.next()));
+        let (mut told, now) = (Findings::default(), (self.history(), self.head.id.next()));
         for (account, event) in self.outbox.open.raw.events.iter().skip(result_at) {
             told.note_event((*account, now), event, self.head.time);
         }
-        told.rights.into_iter().for_each(|it| self.forks.rights.note_decision(it));
+        told.amends.rights.into_iter().for_each(|it| self.forks.rights.note_decision(it));
+        for setting in told.settings.iter().filter_map(|it| it.1.setting()) {
+            self.note_setting_decided(setting.name(), 0);
+        }
     }
 
     /// Whether it takes an [`Entry::Addendum`].
@@ -195,9 +199,8 @@ impl Machine {
             let time = history.time();
             self.forks.rights.note_restore(history, known);
             self.forks.rights.note_changes(amends);
-            if self.rules().amends_lock_nobody_out() {
-                self.forks.rights.begin_decisions(history);
-            }
+            self.note_actions(&amends.actions);
+            self.forks.rights.begin_decisions(history, self.rules());
             self.cut_off(CutoffRow {
                 address: SessionId(time.0),
                 native: SessionId::at(time, u64::MAX),
@@ -220,6 +223,9 @@ impl Machine {
             news.rights.retain(|it| self.forks.is_news(it));
             self.forks.rights.note_changes(&news);
             self.make_amends(&news);
+            if !news.actions.is_empty() && self.rules().carries_settings_late() {
+                self.carry_over(&news.actions);
+            }
             let known = Some(Known { to: known.to.max(amends.known_to), ..known });
             self.cut_off(CutoffRow { known, ..cutoff });
         }

@@ -3,8 +3,8 @@
 
 use crate::keys::KeyRef;
 use crate::restore::naming::{Naming, in_turn};
-use crate::restore::{customers, customers::Proceedings, gifts};
-use crate::{Amended, Machine, Redone, Roster, Setting};
+use crate::restore::{customers, gifts};
+use crate::{Amended, Change, Machine, Redone, Roster};
 use kestrel_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,7 +29,7 @@ pub struct Ending {
     /// What takes back the other rights that those have granted.
     pub unsure_rights: Vec<(AccountId, Op)>,
     /// The settings that were changed later.
-    pub settings: Vec<Setting>,
+    pub settings: Vec<Change>,
     /// The accounts whose orders are cancelled, since they cannot otherwise give up what they were paid.
     pub cleared: Vec<AccountId>,
     /// The accounts of the restored state.
@@ -134,6 +134,11 @@ fn marks(rules: Rules, findings: &Findings) -> impl Iterator<Item = Entry> {
     ends.map(|end| Entry::Addendum(Amends::mark(end).into()))
 }
 
+/// The settings that only the notes of the last seconds tell of. No replica may bring in an earlier value of those.
+fn noted_last(findings: &Findings) -> Vec<(Moment, Admin)> {
+    findings.settings.iter().filter(|it| it.0 > findings.amends.known_to).cloned().collect()
+}
+
 /// Each later history took a generation of its own, even if nothing shows a number of that.
 fn next_generation(own: Generation, findings: &Findings) -> Generation {
     let counted = findings.histories.iter().fold(own, |it, _| it.next());
@@ -158,7 +163,8 @@ impl Machine {
         let is_fresh = rules.holds_withdrawals() && generation > self.generation();
         let set_aside = self.accounts_to_set_aside(findings, !is_fresh && unknown_after.is_some());
         let markets = self.markets_to_use_up(findings);
-        let mut amends = Amends { markets, ..findings.amends.clone().under(rules) };
+        let actions = noted_last(findings);
+        let mut amends = Amends { markets, actions, ..findings.amends.clone() }.under(rules);
 
         let granted = committed.map(|it| roster.granted_since(it, &amends));
         let (unsure_keys, unsure_rights): (BTreeSet<KeyRef>, _) = granted.unwrap_or_default();
@@ -182,7 +188,7 @@ impl Machine {
         }
         let settings = self.changed_settings(findings);
         let stricter = settings.iter().filter(|it| it.kept != it.own);
-        let stricter = stricter.map(|it| (AccountId::VENUE, Op::Admin(it.kept.clone().into())));
+        let stricter = stricter.map(|it| (AccountId::VENUE, it.kept.clone().into()));
         let mut ops = Vec::from_iter(unsure_rights.iter().cloned().chain(stricter));
         ops.extend(roster.keep_listed_keys_narrow(&amends, &amended));
         let doubtful = self.doubtful(findings);
@@ -195,7 +201,7 @@ impl Machine {
         let bounds = sub_accounts.iter().map(|it| self.bounds_of_master(*it, &amends, &settings));
         ops.extend(bounds.flatten().map(|it| (AccountId::VENUE, Op::Admin(it.into()))));
         ops.extend(cleared.iter().map(|account| (*account, CANCEL_ALL)));
-        let mut proceedings = Proceedings::under_way(&self).and_later(findings);
+        let mut proceedings = roster.proceedings.clone().and_later(findings);
         let closed = proceedings.take_standing(&self, findings);
         ops.extend(closed.iter().map(customers::upholding));
         let stopped = self.given_away_by_debtors(&amended);

@@ -4,7 +4,7 @@
 //! two spans are those that abandoned histories may have used.
 
 use crate::Machine;
-use crate::restore::rights::{RightEdits, Rights};
+use crate::restore::rights::{RightEdits, RightKey, Rights};
 use kestrel_types::{
     record::ChangeSink,
     table::{Edits, Key, Row},
@@ -135,8 +135,18 @@ impl Forks {
 
     /// Whether a change of a right in an abandoned block has yet to count.
     pub fn is_news(&self, &(right, at, _): &(Right, Moment, bool)) -> bool {
+        self.is_news_under(right.into(), (right, at))
+    }
+
+    /// The same for a setting or a closing, with a right that is about the same account or market.
+    pub fn is_undecided(&self, key: RightKey, change @ (_, at): (Right, Moment)) -> bool {
+        self.successor(at.0).is_some_and(|it| self.rights.has_settings_of(it))
+            && self.is_news_under(key, change)
+    }
+
+    fn is_news_under(&self, key: RightKey, change @ (_, at): (Right, Moment)) -> bool {
         let is_fresh = self.generation_after(at.0) > Generation::FIRST;
-        self.successor(at.0).is_some_and(|it| self.rights.is_news(right, at, it, is_fresh))
+        self.successor(at.0).is_some_and(|it| self.rights.is_news(key, change, (it, is_fresh)))
     }
 
     /// Whether a restore has had an abandoned block as it was committed.

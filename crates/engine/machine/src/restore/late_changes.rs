@@ -3,10 +3,10 @@
 //! Founders compare an old folder's state with the backup's. A latecomer compares it with the running state, which
 //! knows what has been given since.
 
-use crate::{Machine, Roster, restore::customers::Proceedings};
+use crate::{Change, Machine, Roster, restore::customers::Proceedings};
 use kestrel_types::*;
 
-/// What one replica knows of abandoned blocks, but for money.
+/// What one replica knows of abandoned blocks, but for money that moves again.
 #[derive(Default)]
 pub struct LateChanges {
     /// Its history, which its state may have yet to reach.
@@ -21,18 +21,59 @@ pub struct LateChanges {
 
 impl LateChanges {
     /// Gives the amends to offer a state that has ended its restore, and describes what is left to the operator.
-    pub fn weigh(mut self, machine: &Machine) -> (Amends, Vec<String>) {
+    pub fn weigh(&mut self, machine: &Machine) -> (Amends, Vec<String>) {
         let forks = &machine.forks;
         let is_new = |at: Moment| forks.restore_after(at.0).is_some() && !forks.has_read(at);
         self.states.retain(|it| is_new(it.0));
-        if self.states.is_empty() && (!self.is_latecomers || self.told == Findings::default()) {
-            return (self.told.amends, Vec::new());
+        self.is_latecomers |= !self.states.is_empty();
+        let is_listing =
+            self.is_latecomers && (self.told != <_>::default() || !self.states.is_empty());
+        let (own, mut left) = (is_listing.then(|| machine.roster()), Vec::new());
+        own.iter().for_each(|own| left.extend(self.learn_from_states(own, machine)));
+        let told = &mut self.told;
+        told.gains.retain(|it| is_new(it.0) && is_listing);
+        told.settings.retain(|it| is_new(it.0));
+        let passed_on = pass_on_to_stand_ins(told, machine);
+
+        let mut amends = told.amends.clone();
+        for (place, action) in told.settings.iter().chain(&passed_on).enumerate() {
+            let change_to = |it: &Admin| machine.change_to(it.setting()?);
+            let Some(Change { own, later, .. }) = change_to(&action.1) else { continue };
+            let kept = machine.news_of(action).and_then(|it| change_to(&it)).map(|it| it.kept);
+            let kept = kept.filter(|it| *it != own);
+            amends.actions.extend(kept.is_some().then(|| action.clone()));
+            let fate = if kept.is_some() {
+                "which holds only where it is the stricter"
+            } else {
+                "which is undone"
+            };
+            if is_listing && kept != Some(later) && place < told.settings.len() {
+                left.push(format!("the setting {:?}, {fate}", action.1));
+            }
         }
-        let (own, mut told, mut left) = (machine.roster(), self.told, Vec::new());
-        for (at, state) in &self.states {
-            let mut shown = own.learn_rights_from((state, *at), &told.amends);
-            // A state tells of no block's money.
+        told.amends.rights.retain(|it| is_new(it.1) && forks.is_news(it));
+        left.extend(
+            own.iter().flat_map(|it| it.undone(told)).map(|it| format!("{it}, which is undone")),
+        );
+        (amends, left)
+    }
+
+    /// The same for closings and recoveries. Call it once the state has those amends, and the abandoned money.
+    pub fn weigh_proceedings(self, machine: &Machine) -> (Amends, Vec<String>) {
+        let mut proceedings = Proceedings::default().and_later(&self.told);
+        let actions = proceedings.take_standing_late(machine, &self.told);
+        (Amends { actions, ..Amends::default() }, proceedings.describe().collect())
+    }
+
+    /// Describes the losses of rights that it cannot tell from what has been given since.
+    fn learn_from_states(&mut self, own: &Roster, machine: &Machine) -> Vec<String> {
+        let (forks, told, mut left) = (&machine.forks, &mut self.told, Vec::new());
+        for (at, state) in std::mem::take(&mut self.states) {
+            let mut shown = own.learn_rights_from((&state, at), &told.amends);
+            // A state tells of no block's money, and its note lacks its closings and recoveries.
             shown.amends.known_to = Moment::default();
+            shown.gains.retain(|it| !it.1.is_a_step());
+            shown.masters = state.masters;
             // Nothing notes that an agent has got a later end.
             let may_be_given_since = |it: &(Right, _, bool)| {
                 let acts = !it.2 || matches!(it.0, Right::Own { .. });
@@ -47,14 +88,27 @@ impl LateChanges {
             }
             told.merge(shown);
         }
-        let amends = told.amends.clone();
-        told.amends.rights.retain(|it| is_new(it.1) && forks.is_news(it));
-        told.gains.retain(|it| is_new(it.0));
-        told.settings.retain(|it| is_new(it.0));
-        left.extend(own.undone(&told).iter().map(|it| format!("{it}, which is undone")));
-        left.extend(Proceedings::default().and_later(&told).describe());
-        let settings = machine.changed_settings(&told).into_iter();
-        left.extend(settings.map(|it| format!("the setting {:?}, which is undone", it.later)));
-        (amends, left)
+        left
     }
+}
+
+/// Has the accounts that stand in for sub-accounts lose what their masters have lost, and gives their settings.
+fn pass_on_to_stand_ins(told: &mut Findings, machine: &Machine) -> Vec<(Moment, Admin)> {
+    let mut settings = Vec::new();
+    for (account, master) in machine.stand_ins(&told.masters) {
+        for status in AccountStatus::RESTRICTIONS {
+            if let Some((_, at, false)) = told.amends.change_of(Right::Unrestricted(master, status))
+            {
+                told.amends.note_right(Right::Unrestricted(account, status), at, false);
+            }
+        }
+        for own in machine.family_settings(master) {
+            let later = told.setting(own.name());
+            let passed = |(at, it): &(Moment, Admin)| {
+                Some((*at, it.setting()?.passed_on_to(account)?.into()))
+            };
+            settings.extend(later.and_then(passed));
+        }
+    }
+    settings
 }

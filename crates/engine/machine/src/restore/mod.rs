@@ -8,6 +8,7 @@ pub(crate) mod debts;
 pub(crate) mod ending;
 pub(crate) mod forks;
 pub(crate) mod gifts;
+pub(crate) mod late_actions;
 pub(crate) mod late_changes;
 pub(crate) mod later_settings;
 pub(crate) mod naming;

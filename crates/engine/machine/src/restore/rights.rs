@@ -27,7 +27,7 @@ impl Row for ChangeRow {
     type Key = RightKey;
 }
 
-/// A right's kind, its account or market, and its viewer or program.
+/// A right's kind, its account or market, and its viewer or program. Or the same for a setting, and its part.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RightKey([u8; 9]);
 
@@ -68,6 +68,20 @@ impl RightKey {
     /// Has the first history in which [decisions](Rights::note_decision) were noted from the start. Since rules 6.
     const DECIDED_FROM: Self = Self([32, 0, 0, 0, 0, 0, 0, 0, 0]);
 
+    /// The same for decisions about settings. Since rules 8.
+    const SETTINGS_DECIDED_FROM: Self = Self([34, 0, 0, 0, 0, 0, 0, 0, 0]);
+
+    pub fn of_closing(account: AccountId) -> Self {
+        let [a, b, c, d] = account.0.to_be_bytes();
+        Self([35, a, b, c, d, 0, 0, 0, 0])
+    }
+
+    pub fn of_setting(SettingName { market, kind, account }: SettingName, part: u8) -> Self {
+        let owner = market.map(|it| it.0.into()).or(account.map(|it| it.0));
+        let [a, b, c, d] = owner.unwrap_or(0).to_be_bytes();
+        Self([64 + kind, a, b, c, d, 0, 0, 0, part])
+    }
+
     /// Has the last block of a history that any restore has read. Since rules 6.
     fn read_to(history: HistoryId) -> Self {
         let [a, b, c, d, e, f, g, h] = history.0.to_be_bytes();
@@ -105,9 +119,15 @@ pub(crate) struct Rights {
 
 impl Rights {
     /// Whether a change is news, given the history whose restore abandoned it, and whether that began a generation.
-    pub fn is_news(&self, right: Right, at: Moment, successor: HistoryId, is_fresh: bool) -> bool {
+    /// The right says what it is about.
+    pub fn is_news(
+        &self,
+        key: RightKey,
+        (right, at): (Right, Moment),
+        (successor, is_fresh): (HistoryId, bool),
+    ) -> bool {
         self.restores.get(&successor).is_some_and(|it| it.has_missed(right, at, is_fresh))
-            && self.changes.get(&right.into()).is_none_or(|it| it.0 < at)
+            && self.changes.get(&key).is_none_or(|it| it.0 < at)
     }
 
     /// What the restore that began a history knew, and each later one.
@@ -123,7 +143,7 @@ impl Rights {
         amends.rights.iter().for_each(|&(right, at, _)| self.raise(right.into(), at));
     }
 
-    fn raise(&mut self, key: RightKey, to: Moment) {
+    pub fn raise(&mut self, key: RightKey, to: Moment) {
         if self.changes.get(&key).is_none_or(|it| it.0 < to) {
             self.edits.1.note(key, self.changes.insert(key, ChangeRow(to)), Some(ChangeRow(to)));
         }
@@ -139,15 +159,24 @@ impl Rights {
         self.changes.range(first..=last).map(|it| it.1.0)
     }
 
-    pub fn begin_decisions(&mut self, history: HistoryId) {
-        if !self.changes.contains_key(&RightKey::DECIDED_FROM) {
-            self.raise(RightKey::DECIDED_FROM, (history, BlockId::default()));
+    pub fn begin_decisions(&mut self, history: HistoryId, rules: Rules) {
+        let of_rights = rules.amends_lock_nobody_out().then_some(RightKey::DECIDED_FROM);
+        let of_settings = rules.carries_settings_late().then_some(RightKey::SETTINGS_DECIDED_FROM);
+        for key in of_rights.into_iter().chain(of_settings) {
+            if !self.changes.contains_key(&key) {
+                self.raise(key, (history, BlockId::default()));
+            }
         }
     }
 
     /// Whether it has noted every right that was given since a history began.
     pub fn has_decisions_of(&self, history: HistoryId) -> bool {
         self.changes.get(&RightKey::DECIDED_FROM).is_some_and(|it| it.0.0 <= history)
+    }
+
+    /// The same for every change of a setting.
+    pub fn has_settings_of(&self, history: HistoryId) -> bool {
+        self.changes.get(&RightKey::SETTINGS_DECIDED_FROM).is_some_and(|it| it.0.0 <= history)
     }
 
     /// Notes a change in this history, which is later than every abandoned one. A right that is gone needs no row.

@@ -2,7 +2,7 @@
 
 use crate::Machine;
 use crate::keys::{KeyRef, KeyRow};
-use crate::restore::amends::UNKNOWN_KEY;
+use crate::restore::{amends::UNKNOWN_KEY, customers::Proceedings};
 use kestrel_types::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +25,7 @@ pub struct Roster {
     /// When each live agent ends.
     agents: BTreeMap<KeyRef, Option<Millis>>,
     /// Each sub-account's master.
-    masters: BTreeMap<AccountId, AccountId>,
+    pub(crate) masters: BTreeMap<AccountId, AccountId>,
     settings: Vec<Admin>,
     /// Those of the live operators' keys.
     roles: BTreeMap<PublicKey, OperatorRoles>,
@@ -34,6 +34,9 @@ pub struct Roster {
     pub has_unknown_past: bool,
     /// How far its restores have read each history that they abandoned.
     pub read_to: Vec<Moment>,
+    /// Stores note [these](Self::proceedings_at) apart.
+    #[serde(skip)]
+    pub(crate) proceedings: Proceedings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +62,8 @@ pub struct Amended {
     pub retired: BTreeSet<(AccountId, KeyId)>,
     /// The keys that lose their rights.
     pub revoked: BTreeSet<(AccountId, KeyId)>,
+    /// The operators' keys among those that nobody has revoked, but that the cluster file lacks.
+    pub replaced: BTreeSet<KeyId>,
     /// The keys that are listed as revoked, so that they cannot be added. They take the first free numbers.
     pub buried: Vec<(AccountId, PublicKey)>,
     /// The agents that end sooner, and when.
@@ -367,26 +372,20 @@ impl Roster {
         let code = later.code.iter().filter(|it| self.code.contains_key(it.0));
         let gains = (keys.map(|(key, _)| Gain::Key(key.0, key.1)))
             .chain(code.map(|(program, code)| Gain::Code(*program, *code)));
+        let has_key = |account, key| later.of(account).any(|it| it.1.grant.key == key);
+        let gains = gains.chain(self.proceedings.steps_to(&later.proceedings, has_key));
         let gains = gains.map(|it| (at, it)).collect();
         let mut findings = Findings { amends, gains, ..Findings::default() };
-        // A state lists no account's setting that is back at its default.
-        for own in &self.settings {
-            let unset = match *own {
-                Admin::SetFeeTier { account, .. } => {
-                    Admin::SetFeeTier { account, tier: FeeTier(0) }
-                }
-                Admin::SetAccountCeilings { account, .. } => {
-                    Admin::SetAccountCeilings { account, ceilings: <_>::default() }
-                }
-                Admin::KeepFirmLimits { scope, .. } => {
-                    Admin::KeepFirmLimits { scope, limits: <_>::default() }
-                }
-                _ => continue,
-            };
-            findings.note_setting(at, &unset);
-        }
+        let unlisted = self.settings.iter().filter_map(|it| it.setting()?.unlisted());
+        unlisted.for_each(|it| findings.note_setting(at, &it.into()));
         later.settings.iter().for_each(|it| findings.note_setting(at, it));
         findings
+    }
+
+    /// How far each of its closings and recoveries has got, as of its last block.
+    pub fn proceedings_at(&self, at: Moment) -> impl Iterator<Item = (Moment, Gain)> {
+        let steps = Proceedings::default().steps_to(&self.proceedings, |_, _| false);
+        steps.into_iter().map(move |it| (at, it))
     }
 
     /// What these amends would change.
@@ -447,7 +446,8 @@ impl Roster {
             self.managers(account).all(is_gone)
         };
         if !new.is_empty() && (!dropped.is_empty() || has_none(venue, &amended.revoked)) {
-            amended.revoked.extend(dropped);
+            let replaced = dropped.into_iter().filter(|key| amended.revoked.insert(*key));
+            amended.replaced = replaced.map(|key| key.1).collect();
             amended.operators = new;
         }
         let losers = amended.revoked.iter().map(|key| key.0).chain([venue]);
@@ -549,6 +549,7 @@ impl Machine {
             delays,
             code,
             read_to: self.forks.rights.read_to().collect(),
+            proceedings: Proceedings::of(self),
             agents,
             settings: self.settings(),
             roles: self.operator_keys().map(|it| (it.key, it.roles)).collect(),
@@ -558,7 +559,7 @@ impl Machine {
     }
 
     fn rights_of(&self, account: AccountId) -> impl Iterator<Item = Right> {
-        let has_limits = self.raised_limits(account).is_some();
+        let has_limits = self.has_raised_limits(account);
         let viewers = self.slow.viewers(account).into_iter();
         let ownership = self.slow.ownership(account).filter(|_| self.rules().has_owners());
         let of_program = ownership.into_iter().flat_map(move |it| {

@@ -1,6 +1,9 @@
 //! An account is wound down within its slippage, paid out through custody, and left without keys.
 
-use crate::custody::{findings_since, restored_after, restored_knowing, two_steps};
+use crate::custody::{
+    findings_in_folder, findings_since, restored_after, restored_knowing, two_steps,
+};
+use crate::latecomers::tell_late;
 use crate::operators::*;
 use crate::safeguards::*;
 use crate::venue::*;
@@ -226,6 +229,48 @@ fn an_account_that_was_closed_after_the_backup_stays_closed_unless_it_was_reopen
         venue.pass(1);
     }));
     assert_eq!(office.stage(), None);
+}
+
+#[test]
+fn an_old_folders_state_alone_keeps_an_account_closed() {
+    let mut later = emptied();
+    close_and_wait(&mut later);
+    let ending =
+        emptied().machine.end_restore(None, &findings_in_folder(&emptied(), &later), HISTORY);
+    assert_eq!(ending.closed, [ALICE]);
+    let findings = findings_in_folder(&later, &later);
+    let ending = later.machine.end_restore(None, &findings, HISTORY);
+    assert_eq!((ending.closed, ending.unfinished), (Vec::new(), Vec::new()), "that is no news");
+}
+
+#[test]
+fn a_late_replica_keeps_an_account_closed_unless_a_deposit_is_due() {
+    let mut told = findings_since(emptied(), close_and_wait);
+    for stage in [Some(Closed), None] {
+        let mut office = Office(restored_knowing(emptied, &Findings::default()));
+        let left = tell_late(&mut office.0, &told);
+        assert_eq!((office.stage(), left.contains("UNDONE")), (stage, stage.is_none()), "{left}");
+        told.note_deposits(vec![(Moment::default(), ALICE, Atoms(5), None)]);
+    }
+}
+
+#[test]
+fn a_further_restore_lists_a_closing_until_the_operator_has_decided_against_it() {
+    let backup = || Office::closing().0;
+    let mut findings = Findings::default();
+    let mut note_all = |venue: &Venue| {
+        for (block, update) in &venue.feed.updates[backup().feed.updates.len()..] {
+            let place = (update.head.account, (HISTORY, *block));
+            update.events.iter().for_each(|it| findings.note_event(place, it, START));
+        }
+        let later = HistoryId(HISTORY.0 + 1);
+        backup().machine.end_restore(None, &findings, later).unfinished.concat()
+    };
+    let mut venue = restored_knowing(backup, &Findings::default());
+    assert!(note_all(&venue).contains("account 1 is STOPPED"));
+    crate::restores::send(&mut venue, VENUE, set(AccountStatus::Active));
+    venue.pass(1);
+    assert_eq!(note_all(&venue), "");
 }
 
 #[test]

@@ -3,8 +3,9 @@
 use crate::controls::{ceilings, live_orders, mark, sale};
 use crate::custody::{findings_in_folder, findings_since, restored_knowing};
 use crate::grants::grant;
+use crate::latecomers::tell_late;
 use crate::operators::{add, under};
-use crate::restores::{OPERATOR, reloaded};
+use crate::restores::{OPERATOR, reloaded, restored, send};
 use crate::sub_accounts::{SUB, family};
 use crate::venue::*;
 use FirmChange::*;
@@ -301,12 +302,83 @@ fn a_restore_keeps_the_stricter_of_each_limit_whether_records_or_a_folder_tell_o
 }
 
 #[test]
+fn a_late_replica_carries_over_each_limit_that_the_firm_has_not_set_since() {
+    let told = findings_since(firm(), |it| {
+        it.send(
+            ALICE,
+            [kill(None), set(None, OrderMax(worth(5))), set(None, PositionMax(worth(9)))],
+        );
+    });
+    let mut venue = restored(firm(), Restore::default());
+    send(&mut venue, ALICE, set(None, OrderMax(worth(50))));
+    let mut venue = reloaded(venue);
+    let left = tell_late(&mut venue, &told);
+    let kept = FirmLimits {
+        is_blocked: true,
+        order_max: worth(50),
+        position_max: worth(9),
+        markets: None,
+    };
+    assert_eq!(venue.firm_limits(ALICE).family, kept, "{left}");
+
+    // Another replica, or the same one after a restart, tells of it again.
+    send(&mut venue, ALICE, lift(None));
+    let mut venue = reloaded(venue);
+    tell_late(&mut venue, &told);
+    assert!(!venue.firm_limits(ALICE).is_blocked());
+}
+
+#[test]
+fn no_replica_brings_back_a_kill_whose_end_the_founders_knew_from_the_last_notes() {
+    let steps = |ops: &[Op]| {
+        findings_since(firm(), |venue| {
+            for op in ops {
+                venue.accepts(ALICE, op.clone());
+                venue.pass(1);
+            }
+        })
+    };
+    let mut venue = restored_knowing(firm, &steps(&[kill(None), lift(None)]));
+    tell_late(&mut venue, &steps(&[kill(None)]));
+    assert!(!venue.firm_limits(ALICE).is_blocked());
+}
+
+#[test]
+fn under_rules_7_a_late_replica_lists_a_kill() {
+    let backup = || Venue::under(Rules(7), 1);
+    let mut venue = restored(backup(), Restore::default());
+    let left = tell_late(&mut venue, &findings_since(backup(), |it| it.accepts(ALICE, kill(None))));
+    assert!(left.contains("is_blocked: true") && !venue.firm_limits(ALICE).is_blocked(), "{left}");
+}
+
+#[test]
+fn an_account_that_stands_in_for_a_sub_account_has_its_familys_limits() {
+    let backup = || {
+        let mut venue = Venue::new(2);
+        venue.send(ALICE, [set(None, OrderMax(worth(5)))]);
+        venue
+    };
+    let open = |it: &mut Venue| it.accepts(ALICE, Op::OpenSubAccount("desk".into()));
+    let all = findings_since(backup(), |it| {
+        open(it);
+        it.pass(1);
+        it.accepts(ALICE, kill(None));
+    });
+    let mut late = restored_knowing(backup, &findings_since(backup(), open));
+    tell_late(&mut late, &all);
+    for mut venue in [restored_knowing(backup, &all), late] {
+        let bound = FirmLimits { is_blocked: true, order_max: worth(5), ..<_>::default() };
+        assert_eq!(venue.firm_limits(SUB).family, bound);
+    }
+}
+
+#[test]
 fn none_of_it_can_enter_a_log_of_rules_6_not_even_by_a_restore() {
     for op in [kill(None), add(7, Role::Risk)] {
         assert_eq!(Rules::needed_for(&[op]), Rules(7));
     }
     let known = findings_since(Venue::new(1), |it| it.accepts(ALICE, kill(None)));
-    assert_eq!(known.rules_after(Rules(6)), Rules(7));
+    assert_eq!(known.rules_after(Rules(6)), Rules::NEWEST);
     let history = HistoryId::above(1 << 40);
     let ending = Venue::under(Rules(6), 1).machine.end_restore(None, &known, history);
     let Entry::Restore(restore) = &ending.entries[0] else { panic!() };

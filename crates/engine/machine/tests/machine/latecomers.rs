@@ -2,7 +2,7 @@
 
 use crate::custody::*;
 use crate::operators::under;
-use crate::restores::{HISTORY, OPERATOR, release, reloaded, restored};
+use crate::restores::{HISTORY, OPERATOR, release, reloaded, restored, send};
 use crate::venue::*;
 use kestrel_machine::{LateChanges, LateMoney};
 use kestrel_types::*;
@@ -69,6 +69,36 @@ fn a_late_folders_state_takes_lost_rights_away_but_none_that_was_given_since() {
         // Rules 5 cannot tell the two viewers apart, so they list both.
         let expected = if rules == Rules(5) { (vec![], 4) } else { (vec![BOB], 2) };
         assert_eq!((removed.collect(), left.lines().count()), expected, "{left}");
+    }
+}
+
+/// Lets a venue take all that a late replica's records tell, and gives what is left to the operator.
+pub fn tell_late(venue: &mut Venue, told: &Findings) -> String {
+    let mut late = LateChanges { told: told.clone(), is_latecomers: true, ..<_>::default() };
+    let take = |venue: &mut Venue, (amends, left): (Amends, Vec<String>)| {
+        venue.apply(Entry::Addendum(amends.clone().into()));
+        venue.close();
+        assert_eq!(venue.machine.is_news(&amends), Some(false));
+        left
+    };
+    let weighed = late.weigh(&venue.machine);
+    let left = take(venue, weighed);
+    let weighed = late.weigh_proceedings(&venue.machine);
+    [left, take(venue, weighed)].concat().join("\n")
+}
+
+#[test]
+fn a_late_replica_keeps_a_stricter_setting_unless_the_operator_has_set_it_since() {
+    let delay = |ms| admin(Admin::SetUpgradeDelay(Millis(ms)));
+    let told = findings_since(Venue::new(1), |it| it.accepts(OPERATOR, delay(40 * DAY_MS)));
+    for is_decided in [false, true] {
+        let mut venue = restored(Venue::new(1), Restore::default());
+        if is_decided {
+            assert_eq!(send(&mut venue, OPERATOR, delay(DAY_MS)), Event::Done);
+        }
+        let left = tell_late(&mut venue, &told);
+        let is_kept = |it: &Event| *it == Event::Administered(told.settings[0].1.clone().into());
+        assert_eq!((venue.events().any(is_kept), left.is_empty()), (!is_decided, !is_decided));
     }
 }
 

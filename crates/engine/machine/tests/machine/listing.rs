@@ -47,7 +47,7 @@ fn a_restore_lists_the_later_rights_keys_and_code_that_it_undoes() {
         ];
         assert_eq!(Vec::from_iter(ending.undone), expected);
         assert_eq!(
-            Vec::from_iter(ending.settings.into_iter().map(|it| admin(it.later))),
+            Vec::from_iter(ending.settings.into_iter().map(|it| Op::from(it.later))),
             [ceiling(None)]
         );
     }

@@ -185,13 +185,14 @@ fn a_restore_denies_again_what_was_denied_after_its_backup() {
     let both = [Permission::UnboundActions, Permission::TraderCalls(program)];
     later.send(ALICE, both.map(|it| permit(it, false)));
     later.close();
-    let (at, mut told) = ((HistoryId::ORIGINAL, later.machine.head().id), Amends::default());
+    let (at, mut told) = ((HistoryId::ORIGINAL, later.machine.head().id), Findings::default());
     let memos = later.feed.updates.iter().flat_map(|(_, update)| &update.events);
     for memo in memos.filter(|it| matches!(it, Event::Memo(_))) {
         told.note_event((AccountId::VENUE, at), memo, START);
     }
     let (backup, folder) = (set_up().0.machine.roster(), later.machine.roster());
-    for amends in [told, backup.learn_rights_from((&folder, at), &Amends::default()).amends] {
+    for amends in [told.amends, backup.learn_rights_from((&folder, at), &Amends::default()).amends]
+    {
         let (mut venue, _) = set_up();
         venue.seal_all();
         venue.apply(Entry::Branch(HistoryId(1 << 37)));

@@ -1,6 +1,6 @@
 //! A lost key is replaced only by two old operators' keys, after a delay, and without a veto.
 
-use crate::custody::{findings_since, restored_knowing};
+use crate::custody::{findings_in_folder, findings_since, restored_knowing};
 use crate::operators::*;
 use crate::safeguards::*;
 use crate::venue::*;
@@ -177,6 +177,17 @@ fn a_restore_lists_a_recovery_and_gives_a_revoked_lost_key_nothing_back() {
         restored_knowing(backup, &findings).ask(Query::Keys(LOSER)),
         Reply::Keys(Vec::new())
     );
+}
+
+#[test]
+fn a_restore_advises_no_recovery_that_events_or_an_old_folders_state_show_to_be_vetoed() {
+    let backup = || Office::recovering().0;
+    let veto = |venue: &mut Venue| venue.accepts(LOSER, Op::VetoRecovery);
+    let mut later = backup();
+    veto(&mut later);
+    for findings in [findings_since(backup(), veto), findings_in_folder(&backup(), &later)] {
+        assert_eq!(backup().machine.end_restore(None, &findings, HISTORY).unfinished, [""; 0]);
+    }
 }
 
 #[test]

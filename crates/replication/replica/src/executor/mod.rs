@@ -299,10 +299,9 @@ impl Executor {
         vitals::raise_alarms(machine, &self.board);
         let vitals = vitals::at_seal(machine, self.slow_calls.after(&machine.last_work().detours));
         self.payouts.offer(machine, world);
-        if let Some(amends) = self.payouts.weigh_changes(machine) {
-            world.send(crate::orderer::ToOrderer::OwnAddendum(amends.clone()));
-            self.addendum = Some(amends);
-        }
+        let weighed =
+            self.addendum.is_none().then(|| self.payouts.weigh_changes(machine)).flatten();
+        self.addendum = self.addendum.take().or(weighed.clone());
         let lacks_addendum = self.addendum.as_ref().and_then(|it| machine.is_news(it));
         let done = self.addendum.take_if(|_| lacks_addendum == Some(false));
         if done.is_some_and(|it| machine.sparing_last_operator(&it).is_some()) {
@@ -320,6 +319,8 @@ impl Executor {
             }
             facts.slow_blocks.push_back(machine.last_slow_block());
         });
+        // After the facts, by which the orderer tells whether to offer them.
+        weighed.into_iter().for_each(|it| world.send(crate::orderer::ToOrderer::OwnAddendum(it)));
         let far_ahead = Boundary(boundary.0 + self.config.catch_up_boundaries);
         let peer_is_ahead =
             self.board.notes.get().sound(now).any(|(_, note)| note.saved >= far_ahead);

@@ -40,6 +40,8 @@ pub(super) struct Payouts {
     was_shown: bool,
     /// What waits for the state to end its restore.
     pub changes: Option<Box<LateChanges>>,
+    /// The same once it has been weighed, since a closing can stand only after its account's money has left.
+    proceedings: Option<Box<LateChanges>>,
     /// Whether its state may lack some of the money.
     is_offering: bool,
     due: Duration,
@@ -89,10 +91,21 @@ impl Payouts {
         }
     }
 
-    /// The amends to offer, once the state can tell which those are.
+    /// The next amends to offer, once the state can tell which those are. Call it when it has all earlier ones.
     pub fn weigh_changes(&mut self, machine: &Machine) -> Option<Box<Amends>> {
-        let changes = self.changes.take_if(|it| machine.has_ended_restore(it.history))?;
-        let (amends, left) = changes.weigh(machine);
+        let has_money =
+            !self.known.is_unread && !self.is_offering && self.known.doubtful.is_empty();
+        let (amends, left) = match self.proceedings.take_if(|_| has_money) {
+            Some(changes) => changes.weigh_proceedings(machine),
+            None => {
+                let mut changes =
+                    self.changes.take_if(|it| machine.has_ended_restore(it.history))?;
+                let weighed = changes.weigh(machine);
+                self.proceedings =
+                    changes.told.gains.iter().any(|it| it.1.is_a_step()).then_some(changes);
+                weighed
+            }
+        };
         left.into_iter().for_each(|it| self.leave(it));
         Some(amends.into())
     }
@@ -114,7 +127,8 @@ impl Payouts {
         } else if *is_unread || !doubtful.is_empty() {
             Some("it is searching its records for abandoned movements".into())
         } else {
-            lacks_rights.then(|| "it has abandoned changes of rights left to offer".into())
+            (lacks_rights || self.proceedings.is_some())
+                .then(|| "it has abandoned changes of rights left to offer".into())
         };
         board.alarm(CARRYING_OVER, work);
 

@@ -33,7 +33,12 @@ impl Host {
         let operator = KeyGrant { key: PublicKey::Ed25519([1; 32]), role: Role::Operator };
         let close = |n| Body::Venue(Entry::Close { block: BlockNumber(n), time: Millis(n) });
         let bodies = [
-            Body::Members(Membership { index: 1, voters: [ID].into(), ..Membership::default() }),
+            Body::Members(Membership {
+                index: 1,
+                voters: [ID].into(),
+                observers: [NodeId(2), NodeId(3)].into(),
+                ..Membership::default()
+            }),
             Body::Venue(Entry::Genesis(Genesis { keys: vec![operator], time: Millis::ZERO })),
             Body::Venue(Entry::Activate(Rules::NEWEST)),
             close(1),
@@ -46,7 +51,8 @@ impl Host {
         log.write(&[Write { entries: entries.collect(), state, ..Write::default() }]).unwrap();
 
         let mut origin = Origin::of(&kestrel_replica::verify(host.disk(), 1, |_, _| {}).unwrap());
-        let sequel = Sequel::of_restore(&mut origin, &Outline::read(host.disk()).unwrap());
+        let mut sequel = Sequel::of_restore(&mut origin, &Outline::read(host.disk()).unwrap());
+        sequel.findings.listed = [ID, NodeId(2)].into();
         host.mark(Standing::Waiting(origin, sequel)).unwrap();
         host
     }
@@ -104,4 +110,12 @@ fn a_copy_that_was_taken_as_the_folder_joined_is_not_taken_for_one_that_has_prom
     copy.join(2).unwrap().finish().unwrap();
     assert_ne!(host.open_log().finding, Finding::Unwitnessed);
     assert_eq!(copy.open_log().finding, Finding::Unwitnessed);
+}
+
+#[test]
+fn a_restored_history_has_no_observer_that_its_cluster_file_lacks() {
+    let host = Host::restored(0);
+    host.join(1).unwrap().finish().unwrap();
+    let members = Outline::read(host.disk()).unwrap().members();
+    assert_eq!((members.observers, members.removed), ([NodeId(2)].into(), [NodeId(3)].into()));
 }

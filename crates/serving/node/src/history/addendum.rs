@@ -79,6 +79,7 @@ fn read_and_tell(
     let Notes { payouts, movements, deposits, rights, barred, gains, settings, states, .. } =
         notes.abandoned_by(lineage);
     let mut told = Findings { amends: amends.unwrap_or_default(), gains, ..Findings::default() };
+    told.note_deposits(deposits.iter().cloned().collect());
     settings.iter().for_each(|(at, action)| told.note_setting(*at, action));
     let noted = Amends { rights, barred, operators: later::operators(file), ..Amends::default() };
     if !noted.is_silent() {

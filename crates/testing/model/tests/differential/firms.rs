@@ -63,6 +63,33 @@ fn keep_limits_in_restore(step: &mut Step, seed: u64) {
     restore.ops.push((AccountId::VENUE, Op::Admin(Admin::KeepFirmLimits { scope, limits }.into())));
 }
 
+/// Late replicas tell of settings and closings, after the first restore. A leader logs that just before a close.
+fn tell_late(steps: &mut Vec<Step>, seed: u64) {
+    let Some(first) = steps.iter().position(|it| matches!(it, Step::Restore(_))) else { return };
+    let settings = steps[..first].iter().filter_map(|step| match step {
+        Step::Request(it) => it.ops.iter().find_map(|op| match op {
+            Op::Admin(admin) => admin.setting(),
+            _ => None,
+        }),
+        _ => None,
+    });
+    let settings = Vec::from_iter(settings.map(Admin::from));
+    let places = (first..steps.len()).filter(|it| matches!(steps[*it], Step::Close { .. }));
+    for (n, place) in (seed..).zip(Vec::from_iter(places.step_by(2).take(8)).into_iter().rev()) {
+        let block = BlockId { number: BlockNumber(1 << (20 + n % 3)), lane: Lane::Fast };
+        let (at, account) = ((HistoryId::ORIGINAL, block), AccountId(1 + n as u32 % 7));
+        let scope = [FirmScope::Account, FirmScope::Family][n as usize % 2](account);
+        let (is_blocked, order_max) = (n % 3 == 0, Some(Atoms(1 << (20 + n % 20))));
+        let limits = FirmLimits { is_blocked, order_max, ..<_>::default() };
+        let destination = "DE02".parse().unwrap();
+        let closing = Admin::CloseAccount(ClosingTerms { account, destination, slippage: Ppm(0) });
+        let actions = settings.iter().skip(n as usize % 3).step_by(3).cloned();
+        let actions = actions.chain([Admin::KeepFirmLimits { scope, limits }, closing]);
+        let amends = Amends { actions: actions.map(|it| (at, it)).collect(), ..Amends::default() };
+        steps.insert(place, Step::Addendum(amends.into()));
+    }
+}
+
 #[test]
 fn kill_switches_and_firms_limits() {
     let mix = Mix { size: 1, admin: 2, extreme: 1, calls: 6, restores: 1 };
@@ -71,6 +98,7 @@ fn kill_switches_and_firms_limits() {
         match seed % 8 {
             0 => steps.insert(0, Step::ShrinkBudgets(1 + (seed % 9) as u16)),
             1 => steps.insert(steps.len() / 3, Step::Activate(Rules(6))),
+            2 | 3 => tell_late(&mut steps, seed),
             _ => steps.iter_mut().for_each(|step| keep_limits_in_restore(step, seed)),
         }
         steps

@@ -209,9 +209,9 @@ fn with_amends(seed: u64, rules: Rules) -> Vec<Step> {
         barred: (0..9)
             .map(|n| (AccountId(n), script::key(((seed + 2 * u64::from(n)) % 9) as u8 + 1)))
             .collect(),
-        draws: [].into(),
         sessions: [(AccountId(4), KeyId(0), SessionId(floor + 2))].into(),
         operators: [script::key(u8::from(seed % 9 == 8)), script::key(250)].into(),
+        ..Amends::default()
     };
     let mut grantees = (0..).map(AccountId);
     for (at, step) in steps.iter_mut().enumerate().skip(middle) {
