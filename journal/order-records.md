@@ -31,3 +31,17 @@ From that we estimate 320 GB a day and a third of a core for `peak`.
 
 The first query for spoofing joined each fill with the account's pulled orders, which is quadratic for a large maker. Running sums gave the same 558 fills of 141,000 on that run's random traffic, in 4.6 s of processor time against 6.9.
 So about 0.4% of innocent fills are listed. The query for wash trades listed none, in 0.2 s.
+
+## One machinery for both stores
+
+The first writer had its own short version of what the permanent records do for a store. It lacked the claim, the watch from another thread and the scrub, and each lack was a bug: see the files in `bugs` that begin with `order-records`.
+
+| Option | Verdict |
+|---|---|
+| Make the trail a second `Recorder` with another schema | No. Most of that is about proving files against peers, copying them, indexing them and holding the archive back, and the trail must do none of those |
+| Mend each bug in the trail's own code | No. That is how the two came apart |
+| Share the parts that are about a store: `hosts::claim`, the check for neighbours, the marker of the history and who may change it, `Watch` and `Scrub` | Chosen. The trail's own test for a changed store, its timer for listing and its fixed start are gone |
+
+The trail still hides abandoned files by its own rule of 15 lines. The records' `tidy` cuts a file at the restore's block, which needs their schema, and names hidden files in a way that 0.7.0's writer would not find again.
+
+Listing the whole store each minute would have found lost files, but a year is 3 million names. The writer lists one folder of 256 files at a time. The files that its archive could still make again have a round of their own, since a round of a year takes three days and the archive lasts 100 minutes at peak. That costs a bucket about 9,000 listings a day. Checksums go at the records' pace of 4 MiB a second, in folders only.

@@ -7,28 +7,53 @@ WITH events AS (
     WHERE client_id IS NOT NULL AND kind <> 'rejected'
     WINDOW in_order AS (PARTITION BY account, client_id ORDER BY update_seq, item)
 ), lives AS (
-    SELECT
-        account, client_id, life, any_value(market) AS market, any_value(side) AS side,
-        max(lots) FILTER (kind IN ('placed', 'replaced')) AS lots,
-        coalesce(sum(lots) FILTER (kind = 'fill'), 0) AS filled,
+    SELECT account, client_id, life, time, kind, lots, reason,
+        row_number() OVER so_far AS step,
+        first(market) OVER so_far AS market,
+        first(side) OVER so_far AS side,
+        coalesce(sum(lots) FILTER (kind = 'fill') OVER so_far, 0) AS filled,
         -- A waiting stop does not show in the book.
-        min(time) FILTER (kind = 'triggered' OR kind = 'placed' AND trigger IS NULL) AS began,
-        coalesce(max(time) FILTER (kind IN ('cancelled', 'removed') OR lots_left = 0), 'infinity') AS ended,
-        -- The account can bring about each of these removals when it likes.
-        bool_or(kind = 'cancelled' OR reason IN (
-            'cancel_all', 'dead_man', 'disconnected', 'superseded',
-            'self_trade', 'protection', 'bracket', 'reduce_only'
-        )) AS was_pulled
+        bool_or(kind = 'triggered' OR kind = 'placed' AND trigger IS NULL) OVER so_far AS shows
     FROM events
     WHERE life > 0
-    GROUP BY account, client_id, life
-    HAVING began IS NOT NULL
+    WINDOW so_far AS (PARTITION BY account, client_id, life ORDER BY update_seq, item)
+), sizes AS (
+    -- An order's size counts its filled lots too, so only the account or the venue can lower it.
+    SELECT *, if(shows, last(CASE
+        WHEN kind IN ('placed', 'replaced') THEN filled + lots
+        WHEN kind IN ('cancelled', 'removed') THEN filled
+    END IGNORE NULLS) OVER so_far, 0) AS size
+    FROM lives
+    WINDOW so_far AS (PARTITION BY account, client_id, life ORDER BY step)
+), changes AS (
+    SELECT *, lag(size, 1, 0) OVER (PARTITION BY account, client_id, life ORDER BY step) AS size_before
+    FROM sizes
+), pulls AS (
+    -- A fall takes the lots that were added last, of those that no earlier fall has taken.
+    SELECT rise.account, rise.market, rise.side, rise.time AS began, fall.time AS ended, fall.reason,
+        least(rise.size, fall.size_before, min(fall.size) OVER earlier) - greatest(rise.size_before, fall.size) AS lots
+    FROM changes AS rise JOIN changes AS fall USING (account, client_id, life)
+    WHERE rise.size > rise.size_before AND fall.size < fall.size_before
+        AND fall.step > rise.step AND fall.time <= rise.time + INTERVAL 1 MINUTE
+    WINDOW earlier AS (
+        PARTITION BY rise.account, rise.client_id, rise.life, rise.step
+        ORDER BY fall.step ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
+    )
 ), steps AS (
-    -- Within a block, orders appear before its fills and go after them.
-    SELECT account, market, side, step.time, step.rank, sign * lots AS lots,
-        if(was_pulled AND ended <= began + INTERVAL 1 MINUTE, sign * greatest(lots - filled, 0), 0) AS pulled,
-        NULL AS trade
-    FROM lives, LATERAL (VALUES (began, 1, 1), (ended, 3, -1)) AS step(time, rank, sign)
+    -- Within a block, lots appear before its fills and go after them.
+    SELECT account, market, side, step.time, step.rank, 0 AS lots, sign * lots AS pulled, NULL AS trade
+    FROM pulls, LATERAL (VALUES (began, 1, 1), (ended, 3, -1)) AS step(time, rank, sign)
+    -- The venue's own reasons, and then those for which it rejects a held order at its turn.
+    WHERE lots > 0 AND coalesce(reason, '') NOT IN (
+        'unfilled', 'margin_short', 'liquidation', 'market_settled', 'work_limit', 'price_band',
+        'stale_price', 'loss_limit', 'operator',
+        'expired', 'duplicate_client_id', 'market_not_open', 'would_increase', 'would_cross',
+        'cannot_fill', 'too_many_matches'
+    )
+    UNION ALL
+    SELECT account, market, side, time, if(size > size_before, 1, 3),
+        size - size_before - if(kind = 'fill', lots, 0), 0, NULL
+    FROM changes WHERE shows
     UNION ALL
     SELECT account, market, side, time, 2, lots, 0, trade
     FROM orders WHERE kind = 'fill' AND role IN ('maker', 'taker')

@@ -84,7 +84,9 @@ def test_the_trail_is_whole_through_a_failover_and_shows_planted_cases(tmp_path:
 Step = tuple[int, str, int | None, str | None]
 SHOWN: Step = (0, "placed", 1_000, None)
 CANCELLED: Step = (80, "cancelled", 1_000, None)
-OWN_DOING = "cancel_all dead_man disconnected superseded self_trade protection bracket reduce_only"
+OWN_DOING = (
+    "cancel_all dead_man disconnected superseded self_trade protection bracket reduce_only firm"
+)
 
 
 def pulled_around_a_sale(bid: list[Step], trigger: str | None = None) -> list[int]:
@@ -125,3 +127,30 @@ def test_a_stop_shows_from_when_it_triggers(second: int | None, pulled: list[int
 def test_a_fill_excuses_only_its_own_lots(filled: int, pulled: list[int]) -> None:
     rest: Step = (50, "cancelled", 1_000 - filled, None)
     assert pulled_around_a_sale([SHOWN, (10, "fill", filled, None), rest]) == pulled
+
+
+@pytest.mark.parametrize(
+    ("bid", "pulled"),
+    [
+        ([SHOWN, (50, "replaced", 1, None)], [999]),
+        ([SHOWN, (45, "replaced", 600, None), (50, "replaced", 200, None)], [800]),
+        ([SHOWN, (30, "replaced", 1, None), (50, "cancelled", 1, None)], []),
+        ([SHOWN, (45, "replaced", 1_001, None), (50, "cancelled", 1_001, None)], [1_000]),
+        (
+            [(-900, "placed", 1, None), (35, "replaced", 501, None), (50, "replaced", 1, None)],
+            [500],
+        ),
+        ([(-900, "placed", 1_000, None), (50, "replaced", 1, None)], []),
+        (
+            [
+                SHOWN,
+                (30, "replaced", 1, None),
+                (45, "replaced", 900, None),
+                (50, "replaced", 1, None),
+            ],
+            [],
+        ),
+    ],
+)
+def test_lots_are_pulled_by_making_an_order_smaller(bid: list[Step], pulled: list[int]) -> None:
+    assert pulled_around_a_sale(bid) == pulled

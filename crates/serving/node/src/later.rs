@@ -135,7 +135,7 @@ pub(crate) fn keep_notes_if_abandoned(data: &Path, cluster: &str, store: &Store)
     if !matches!(folder::identity(data), Ok((_, Some(folder::Kind::Abandoned { .. })))) {
         return;
     }
-    crate::order_records::keep_last_orders(data, cluster, None);
+    crate::order_records::keep_last_orders(data, (cluster, &store.hosts), None);
     if let Err(error) = keep_notes(data, cluster, store) {
         tracing::error!(
             "{error:#}; keep the folder, and name it with --abandoned at a later start"

@@ -1,6 +1,6 @@
 //! The `kestrel replica` command.
 
-use crate::order_records::keep_last_orders;
+use crate::order_records::{keep_backups_last_orders, keep_last_orders};
 use crate::{
     folder,
     history::{self, History, Remnant, Settler, Stores},
@@ -21,6 +21,7 @@ use kestrel_disk::{Disk, RealDisk};
 use kestrel_log::{Doubt, Log, Witness};
 use kestrel_net::priority::Priority;
 use kestrel_net::{ClusterConfig, Door, Linker, NodeName, build_name, stop_request};
+use kestrel_records::TrailConfig;
 use kestrel_replica::{Config, Error, FoundingMark, Input, Kind, RecordsConfig, Stage, Workers};
 use kestrel_restore::{Claim, Flags, Standing};
 use kestrel_types::{Genesis, Millis, NodeId, Rules};
@@ -178,6 +179,20 @@ impl ReplicaArgs {
         Ok((lock, standing, records))
     }
 
+    /// Opens the store of order records, if it has one, which first gets what abandoned folders have.
+    fn take_trail(
+        &self,
+        owner: &folder::Owner,
+        records: &RecordsConfig,
+    ) -> Result<Option<TrailConfig>> {
+        let (others, hosts) = (self.records.places(&self.data)?.stores, &records.store.hosts);
+        let trail = self.order_records.config(owner, &others, hosts)?;
+        for folder in &self.abandoned {
+            keep_last_orders(folder, (&owner.cluster, hosts), trail.as_ref().map(|it| &it.store));
+        }
+        Ok(trail)
+    }
+
     fn make_room(&self, cluster: &ClusterConfig, records: &RecordsConfig) -> Result<()> {
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(&self.data)?);
         Ok(kestrel_replica::make_room(&disk, &self.config(cluster, records))?)
@@ -260,10 +275,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     let owner = folder::Owner::new(&cluster, args.id);
     let is_new_disk = !args.create && !args.data.join(folder::IDENTITY_FILE).exists();
     let (_lock, standing, mut records) = args.take_folder(&cluster, &owner)?;
-    let order_records =
-        args.order_records.config(&owner, &args.records.places(&args.data)?.stores)?;
-    let trail = order_records.as_ref().map(|it| &it.store);
-    args.abandoned.iter().for_each(|it| keep_last_orders(it, &owner.cluster, trail));
+    let order_records = args.take_trail(&owner, &records)?;
     let backup = args.backup.config(&cluster, &args.data, &owner)?;
 
     let settler = Settler {
@@ -289,6 +301,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     args.admit_build(&running.claim_for(None), &linker, &runtime).with_context(in_folder)?;
     let sources = history::Sources::new(&running.begun, args.id, &args.abandoned);
     records.lineage = running.begun.lineage();
+    keep_backups_last_orders(backup.as_ref(), &records.lineage, order_records.as_ref())?;
     let mut config = args.config(&cluster, &records);
     config.order_records = order_records;
     let history = running.begun.id;

@@ -8,6 +8,7 @@ use crate::offline::{Job, WAIT_MIN, report};
 use crate::saved_records::{Backup, SavedRecords};
 use crate::{
     currency,
+    order_records::keep_last_orders,
     records::{beside, hosts_of},
     replica::load_threads,
     wiring::now,
@@ -16,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_disk::RealDisk;
 use kestrel_log::Membership;
 use kestrel_net::{ClusterConfig, remark};
-use kestrel_records::{Abandoned, Location, Notes, Store};
+use kestrel_records::{Abandoned, Hosts, Location, Notes, Store};
 use kestrel_replica::{BackupPlace, Sighting, Verified};
 use kestrel_restore::{
     Origin, Outline, Sequel, Standing, describe_deposits, describe_ending, plan,
@@ -129,8 +130,10 @@ pub fn run_restore(mut args: RestoreArgs) -> Result<()> {
         })
     };
     let made = restore().context(in_backup)?;
-    let venue = Owner::new(&ClusterConfig::load(&args.cluster)?, args.id).cluster;
-    args.abandoned.iter().for_each(|it| crate::order_records::keep_last_orders(it, &venue, None));
+    let (cluster, hosts) = (ClusterConfig::load(&args.cluster)?, Hosts::default());
+    hosts.set(hosts_of(&cluster));
+    let venue = Owner::new(&cluster, args.id).cluster;
+    args.abandoned.iter().for_each(|it| keep_last_orders(it, (&venue, &hosts), None));
     if !args.drill {
         args.inherit_sighting(continuous.as_ref())?;
         continuous.map(|it| args.leave_word(it)).transpose()?;

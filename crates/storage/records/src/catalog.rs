@@ -143,8 +143,8 @@ pub struct Records {
     pub(crate) nowhere: RwLock<Blocks>,
     /// Why files cannot be moved to the cheaper store.
     pub(crate) cold_failure: Mutex<Option<String>>,
-    /// When the step of moving began that is under way.
-    pub(crate) moving_since: Mutex<Option<Duration>>,
+    /// Shows whether a step of moving hangs.
+    pub(crate) moving: crate::Watch,
     /// Whether files stay although there is a cheaper store, which would be their only copy.
     pub(crate) keeps_all: AtomicBool,
     /// Whether the catalog may no longer be what the stores have.
@@ -159,7 +159,7 @@ impl Records {
     /// Reaches nothing yet.
     pub fn new(store: Store, lineage: Lineage) -> Self {
         let (catalog, lost, excused, stopwatch, times) = Default::default();
-        let (nowhere, cold_failure, moving_since, must_list, drafts) = Default::default();
+        let (nowhere, cold_failure, moving, must_list, drafts) = Default::default();
         Self {
             store,
             lineage,
@@ -169,7 +169,7 @@ impl Records {
             excused,
             nowhere,
             cold_failure,
-            moving_since,
+            moving,
             keeps_all: false.into(),
             must_list,
             stopwatch,

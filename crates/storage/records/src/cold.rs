@@ -10,12 +10,9 @@ use crate::catalog::{Catalog, Records};
 use crate::part::{Part, Volume, before};
 use crate::recorder::{OWNER, check_cold_answers};
 use crate::store::{Store, unless_lost};
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use kestrel_types::{BLOCK_MS, Lineage, Millis, NodeId};
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
-
-/// A step that has neither ended nor failed for this long counts as a failure.
-const STUCK_AFTER: Duration = Duration::from_secs(30);
 
 /// A cheaper store, behind a replica's own.
 pub struct Cold {
@@ -67,20 +64,16 @@ impl Records {
     ) -> bool {
         let is_due = self.catalog.read().as_ref().is_some_and(|it| it.lacks_cold == lacks_cold);
         let Some(cold) = self.store.cold.as_ref().filter(|_| is_due) else { return false };
-        *self.moving_since.lock() = Some(now);
-        let step = step(cold);
-        *self.moving_since.lock() = None;
+        let step = self.moving.during(Some(now), || step(cold));
         *self.cold_failure.lock() = step.as_ref().err().map(|error| cold.failure(error));
         step.unwrap_or(false)
     }
 
     /// Speaks for a step that hangs.
     pub(crate) fn watch_moving(&self, now: Duration) {
-        let since = self.moving_since.lock();
-        let is_stuck = since.is_some_and(|since| now > since + STUCK_AFTER);
-        if let Some(cold) = self.store.cold.as_ref().filter(|_| is_stuck) {
-            *self.cold_failure.lock() = Some(cold.failure(&anyhow!("it does not answer")));
-        }
+        self.moving.check(now, crate::Watch::PATIENCE, |error| {
+            *self.cold_failure.lock() = self.store.cold.as_ref().map(|cold| cold.failure(&error));
+        });
     }
 }
 

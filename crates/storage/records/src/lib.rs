@@ -10,7 +10,7 @@
 //!
 //! - `part` names the files, `store` keeps them, `catalog` knows which there are, and `register` of which run.
 //! - `table` is Parquet, `schema` the records' columns, `columns` shows them to tools, and `batch` makes a file of blocks.
-//! - `recorder` writes and copies, by what `peers` have and what is `due`, and `scrub` finds rot.
+//! - `recorder` writes and copies, by what `peers` have and what is `due`, `scrub` finds rot, and `watch` a store that hangs.
 //! - `survey`, `tidy`, `recent`, `abandoned`, `flows` and `payouts` serve restores, `cold` moves old files away, and `backup` and `shipper` copy them.
 //! - `reader` finds one subject's records, with the help of `index` and `summary`, and `audit` whole blocks.
 //! - `scan` goes through all blocks, in the archive or the store, and `chart` sums their trades up as candles.
@@ -50,6 +50,7 @@ mod survey;
 mod table;
 mod tidy;
 mod trail;
+mod watch;
 
 pub use abandoned::Abandoned;
 pub use backup::Extent;
@@ -69,4 +70,5 @@ pub use register::{REGISTER_FILE, Register};
 pub use schema::Row;
 pub use shipper::Shipper;
 pub use store::{Store, unless_lost};
-pub use trail::{Remains, Trail, TrailConfig};
+pub use trail::{Remains, Trail, TrailConfig, TrailSource};
+pub use watch::Watch;

@@ -1,7 +1,7 @@
 //! Where a store is, and the client that reaches it.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum};
 use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use url::{Host, Url};
@@ -134,6 +134,8 @@ pub fn s3_client(bucket: &str, variable: &dyn Fn(&str) -> Option<String>) -> Res
         .with_region(optional("AWS_REGION").unwrap_or_else(|| "us-east-1".into()))
         .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
         .with_client_options(options)
+        // A bucket with a default retention takes no upload without one.
+        .with_checksum_algorithm(Checksum::SHA256)
         // Some stores lack it, and files are removed one at a time anyway.
         .with_disable_bulk_delete(true)
         // The recorder tries again for ever, and raises the alarm meanwhile.

@@ -17,11 +17,40 @@ const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(300);
 /// A draft leaves out the newest spans, since in a bucket the second maker may yet replace their files.
 const DRAFT_LAG_SPANS: u64 = 3;
 
+/// Goes round and round some blocks, with pauses.
+#[derive(Default)]
+pub struct Scrub {
+    /// The next to check is this one, or the first after it.
+    from: Option<BlockId>,
+    at: Duration,
+}
+
+impl Scrub {
+    /// The block to check, if one is due.
+    pub fn next(&self, blocks: &Blocks, seed: u64, now: Duration) -> Option<BlockId> {
+        let (first, last) = blocks.first().zip(blocks.last()).filter(|_| now >= self.at)?;
+        // A replica that often restarts must not check only the oldest.
+        let from = self.from.unwrap_or(Span(seed % (Span::of(last.end).0 + 1)).start());
+        Some(
+            blocks.iter().find(|run| run.end > from).map_or(first.start, |run| run.start.max(from)),
+        )
+    }
+
+    /// Notes where it goes on, and when.
+    pub fn rest(&mut self, from: BlockId, until: Duration) {
+        (self.from, self.at) = (Some(from), until);
+    }
+
+    /// The same, for as long as so many bytes call for.
+    pub fn rest_after_reading(&mut self, from: BlockId, bytes: u64, now: Duration) {
+        let pause = Duration::from_millis(bytes * 1_000 / SCRUB_BYTES_PER_S);
+        self.rest(from, now + pause.max(SCRUB_PAUSE_MIN));
+    }
+}
+
 #[derive(Default)]
 pub struct Upkeep {
-    /// The next part to check has this block, or is the first after it.
-    scrub_from: Option<BlockId>,
-    scrub_at: Duration,
+    scrub: Scrub,
     /// The blocks that a draft could not read. They are tried again once their volume is full.
     unread: Blocks,
 }
@@ -29,25 +58,17 @@ pub struct Upkeep {
 impl Upkeep {
     /// Checks a part if one is due. A bucket looks after its own bytes.
     pub fn scrub(&mut self, records: &Records, seed: u64, now: Duration) -> Result<()> {
-        let covered = records.covered();
-        let (Some(first), Some(last)) = (covered.first(), covered.last()) else { return Ok(()) };
-        if now < self.scrub_at || !records.store.is_folder() {
-            return Ok(());
-        }
-        // A replica that often restarts must not check only the oldest.
-        let from = self.scrub_from.unwrap_or(Span(seed % (Span::of(last.end).0 + 1)).start());
-        let next = covered
-            .iter()
-            .find(|run| run.end > from)
-            .map_or(first.start, |run| run.start.max(from));
+        let next = self.scrub.next(&records.covered(), seed, now);
+        let Some(next) = next.filter(|_| records.store.is_folder()) else { return Ok(()) };
         let Some(part) = records.holder(next) else { return Ok(()) };
-        self.scrub_from = part.kept(&records.lineage).map(|kept| kept.end);
+        let end = part.kept(&records.lineage).map_or(part.end, |kept| kept.end);
+        // A file that cannot be read must not keep the others from their turns.
+        self.scrub.rest(end, now);
         let is_in_bucket = records.store.cold.as_ref().is_some_and(|cold| !cold.store.is_folder())
             && records.catalog.read().as_ref().is_some_and(|it| !it.own.contains(&next));
         let verify = || records.read(&part.name(), |file| file.verify());
         let bytes = if is_in_bucket { 0 } else { unless_lost(verify())?.unwrap_or(0) };
-        let pause = Duration::from_millis(bytes * 1_000 / SCRUB_BYTES_PER_S);
-        self.scrub_at = now + pause.max(SCRUB_PAUSE_MIN);
+        self.scrub.rest_after_reading(end, bytes, now);
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use crate::part::Part;
 use crate::store::{Store, unless_lost};
 use crate::survey::{File, Survey, choose, is_near};
 use crate::table::TableFile;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kestrel_types::{HistoryId, Lineage};
 use std::collections::BTreeSet;
 
@@ -40,7 +40,25 @@ pub fn shown(store: &Store) -> Result<Option<Lineage>> {
     Ok(json.and_then(|json| serde_json::from_slice(&json).ok()))
 }
 
-/// The same, or else the last history that version 3 brought to it.
+/// Notes the history that a store now shows.
+pub fn show(store: &Store, lineage: &Lineage) -> Result<()> {
+    store.replace(MARKER, serde_json::to_vec(lineage)?.into())
+}
+
+/// A store that replicas share follows a restore, and not an old replica that has come back. So it shows another
+/// history only for a replica that [runs](crate::Source::runs) in that.
+pub fn check_may_show(store: &Store, lineage: &Lineage, runs: bool) -> Result<()> {
+    // Version 3 did not say.
+    let other = shown(store)?.unwrap_or_default();
+    ensure!(
+        runs || other == *lineage,
+        "it shows {}, until a majority of the voters runs this one",
+        other.history()
+    );
+    Ok(())
+}
+
+/// The same as [`shown`], or else the last history that version 3 brought to it.
 pub fn latest(store: &Store) -> Result<Lineage> {
     let lineage = shown(store)?.map_or_else(|| of_version_3(store), |it| Ok(Some(it)))?;
     lineage.with_context(|| format!("{} has no records of this venue", store.location()))
@@ -92,7 +110,7 @@ pub fn tidy(store: &Store, lineage: &Lineage, can_replace: impl Fn(Part) -> bool
         store.replace(GIVEN_UP, serde_json::to_vec(&(&given_up(store)? | &left))?.into())?;
     }
     if is_new {
-        store.replace(MARKER, serde_json::to_vec(lineage)?.into())?;
+        show(store, lineage)?;
     }
     let mut old_markers = survey.strays.iter().filter(|name| old_marker(name).is_some());
     old_markers.try_for_each(|name| store.remove(name))

@@ -107,6 +107,35 @@ async fn a_restore_to_a_time_undoes_later_trades_but_no_paid_withdrawal() {
     assert_eq!(site.recorded_fills().await, 3);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_order_records_get_an_abandoned_timelines_last_orders_from_the_backup() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [place, orders] = folders.each_ref().map(|it| text(it.path()));
+    let flags = ["--backup-to", place, "--checkpoint-every=1", "--order-records", orders];
+    let options = kestrel_local::Options::new(env!("CARGO_BIN_EXE_kestrel"));
+    let replica_args = flags.map(Into::into).into();
+    let mut site = Site::with(kestrel_local::Options { replica_args, ..options }).await;
+    let venue = hex::encode(site.venue.cluster.config().id);
+    let volume = folders[1].path().join(venue).join("orders/history-0/000000");
+    // The last block of the files with such an ending.
+    let reach = |ending| {
+        let names = std::fs::read_dir(&volume)
+            .ok()?
+            .flatten()
+            .filter_map(|it| it.file_name().into_string().ok());
+        names
+            .filter(|it| it.ends_with(ending))
+            .filter_map(|it| it.split_once('-')?.1[..12].parse::<u64>().ok())
+            .max()
+    };
+    until("the order records", async || reach(".parquet")).await;
+    let time = site.shipped_moment(place).await;
+    let last = site.next_boundary(1).await.block();
+    site.shipped_moment(place).await;
+    site.lose_all_and_restore("lost", place, &time).await;
+    until("the last orders", async || reach(".abandoned").filter(|it| *it >= last.0)).await;
+}
+
 pub(super) async fn shipping_to(place: &str, checkpoint_every: &str) -> Site {
     let flags = [
         "--backup-to",

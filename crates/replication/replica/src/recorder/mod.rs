@@ -30,7 +30,9 @@ use bytes::Bytes;
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::Reply;
 use kestrel_disk::Disk;
-use kestrel_records::{Chart, Holdings, Recent, Records, Register, Source, Stock, Trail};
+use kestrel_records::{
+    Chart, Holdings, Recent, Records, Register, Source, Stock, Trail, TrailSource,
+};
 use kestrel_types::{BlockId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -80,7 +82,7 @@ pub(crate) struct Recorder {
     due_file: DueFile,
     meter: meter::Meter,
     has_charter: bool,
-    has_trail: bool,
+    trail: Option<trail_writer::TrailWatcher>,
     /// Why the store is away, and when to try it again.
     failure: Option<(String, Duration)>,
     reported: Option<(Report, Duration)>,
@@ -104,6 +106,12 @@ pub(crate) fn stages(
     let mut inner =
         kestrel_records::Recorder::new(records.clone(), config.id(), seed, due.as_ref());
     inner.rest = config.rest.clone();
+    let trail = config.order_records.clone().map(|place| {
+        let mut trail =
+            Trail::new(place, settings.lineage.clone(), (archive.clone(), disk.clone()), seed);
+        trail.rest = config.rest.clone();
+        trail
+    });
     let recorder = Recorder {
         id: config.id(),
         board: board.clone(),
@@ -125,7 +133,7 @@ pub(crate) fn stages(
         due_file,
         meter: meter::Meter::new(board),
         has_charter: config.keeps_candles,
-        has_trail: config.order_records.is_some(),
+        trail: trail.as_ref().map(trail_writer::TrailWatcher::of),
         failure: None,
         reported: None,
     };
@@ -139,11 +147,7 @@ pub(crate) fn stages(
         let sources = (disk.clone(), archive.clone(), records.clone());
         BaseShipper::new((config, settings.lineage.clone()), backup, board, sources, log).into()
     });
-    let trail_writer = config.order_records.clone().map(|place| {
-        let mut trail = Trail::new(place, settings.lineage.clone(), archive.clone(), disk.clone());
-        trail.rest = config.rest.clone();
-        TrailWriter::new(trail, board).into()
-    });
+    let trail_writer = trail.map(|trail| TrailWriter::new(trail, board).into());
     let chart = config.keeps_candles.then(|| Chart::open(records.clone(), archive.clone(), disk));
     let charter = chart.map(|chart| Charter::new(chart).into());
     let noter = config.notes_recent.then(|| noter::stages(Recent::new(records.clone())));
@@ -218,9 +222,6 @@ impl Logic for Recorder {
                 if self.has_charter && confirmed != self.source.confirmed {
                     world.send(ToCharter::Confirmed(confirmed.clone()));
                 }
-                if self.has_trail && confirmed != self.source.confirmed {
-                    world.send(ToTrailWriter(confirmed.clone()));
-                }
                 self.source.doubtful_before = doubtful_before;
                 self.source.has_all_on_offer = has_all_on_offer;
                 (self.source.confirmed, self.source.level_from) = (confirmed, level_from);
@@ -239,6 +240,10 @@ impl Logic for Recorder {
     fn work(&mut self, world: &mut dyn World) -> Result<Wake> {
         let (now, mut has_more) = (world.elapsed(), false);
         self.look_at_members(now);
+        if let Some(trail) = &mut self.trail {
+            let (confirmed, runs) = (self.source.confirmed.clone(), self.source.runs());
+            trail.work(TrailSource { confirmed, runs }, &self.board, world);
+        }
         // First too, since its store may hang while a new disk gains a checkpoint.
         self.due_file.write(self.inner.due());
         if self.failure.as_ref().is_none_or(|(_, retry_at)| now >= *retry_at) {

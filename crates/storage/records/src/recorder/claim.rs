@@ -2,7 +2,7 @@
 
 use super::{Recorder, Source, proof::Proof};
 use crate::store::{Store, unless_lost};
-use crate::tidy::{shown, tidy};
+use crate::tidy::{check_may_show, shown, tidy};
 use crate::{Cold, Records, due::gaps, hosts, part::Part, part::Span};
 use anyhow::{Result, bail, ensure};
 use kestrel_archive::Blocks;
@@ -61,6 +61,15 @@ fn owner_in(file: &[u8]) -> Option<NodeId> {
     ids.all(|id| id == Some(first)).then_some(first)
 }
 
+impl Source {
+    /// Whether most voters run the replica's history, and it has blocks of that. An empty archive must not decide
+    /// which of a store's files to make again.
+    pub fn runs(&self) -> bool {
+        let heard = self.voters.iter().filter(|voter| self.alive.contains(voter)).count();
+        2 * heard >= self.voters.len() && !self.archive.held().is_empty()
+    }
+}
+
 impl Recorder {
     /// Tidies and lists the store at first, and again if it is another than it was, as an empty mount point is.
     pub(super) fn check_store(&mut self, source: &Source) -> Result<()> {
@@ -90,7 +99,7 @@ impl Recorder {
         hosts::claim(store, &store.hosts, lineage)?;
         store.remove_drafts()?;
         if !store.is_folder() {
-            self.check_may_change(store, source)?;
+            check_may_show(store, lineage, source.runs())?;
             store.create(SHARED, "replicas\n".into())?;
         }
         tidy(store, lineage, can_make)?;
@@ -106,7 +115,7 @@ impl Recorder {
             let prepare = || {
                 cold.check_is_alone()?;
                 hosts::claim(cold, &store.hosts, lineage)?;
-                self.check_may_change(cold, source)?;
+                check_may_show(cold, lineage, source.runs())?;
                 tidy(cold, lineage, |part| can_make(part) || is_own(part))?;
                 cold.create(SHARED, "replicas\n".into())?;
                 cheaper.enrol(self.id)?;
@@ -147,19 +156,6 @@ impl Recorder {
         let Some(name) = foreign else { return Ok(false) };
         let is_cold = || store.cold.as_ref().is_some_and(|it| it.store.has(&name).unwrap_or(true));
         Ok(!store.has(&name)? && !is_cold())
-    }
-
-    /// A store that replicas share follows a restore, and not an old replica that has come back.
-    fn check_may_change(&self, store: &Store, source: &Source) -> Result<()> {
-        // Version 3 did not say. An empty archive must not decide which of its files to make again.
-        let other = shown(store)?.unwrap_or_default();
-        if other == self.records.lineage {
-            return Ok(());
-        }
-        let heard = source.voters.iter().filter(|voter| source.alive.contains(voter)).count();
-        let runs = 2 * heard >= source.voters.len() && !source.archive.held().is_empty();
-        ensure!(runs, "it shows {}, until a majority of the voters runs this one", other.history());
-        Ok(())
     }
 
     /// Replicas that shared a folder would each count its one disk as their own copy. Two may

@@ -4,7 +4,7 @@
 //! Only the folders tell whose a place is, since every release leaves those.
 
 use super::{Home, Store};
-use crate::{hosts::HOSTS, tidy::MARKER};
+use crate::{hosts::HOSTS, tidy::MARKER, trail};
 use anyhow::{Result, ensure};
 use kestrel_disk::RECORDS_FOLDER;
 
@@ -29,13 +29,7 @@ impl Store {
         }
         // A backup has them one level down.
         for within in ["", &format!("{RECORDS_FOLDER}/")] {
-            let folders = match &self.home {
-                Home::Folder(it) => {
-                    it.disk.folders(format!("{}/{within}", it.root).trim_end_matches('/'))?
-                }
-                Home::Bucket(bucket) => bucket.folders(within)?,
-            };
-            for other in folders.iter().filter(|it| *it != venue) {
+            for other in self.folders_in(within)?.iter().filter(|it| *it != venue) {
                 let is_used = match self.is_a_venues(&format!("{within}{other}")) {
                     // As with `lost+found`.
                     Err(_) if self.is_folder() => false,
@@ -57,6 +51,20 @@ impl Store {
                 return Ok(true);
             }
         }
-        Ok(false)
+        // Release 0.7.0 left nothing else beside the order records.
+        Ok(self
+            .folders_in(&format!("{folder}/{}/", trail::FOLDER))?
+            .iter()
+            .any(|it| it.starts_with("history-")))
+    }
+
+    /// The name of the outer one ends with a slash, unless it is the root.
+    fn folders_in(&self, within: &str) -> Result<Vec<String>> {
+        Ok(match &self.home {
+            Home::Folder(it) => {
+                it.disk.folders(format!("{}/{within}", it.root).trim_end_matches('/'))?
+            }
+            Home::Bucket(bucket) => bucket.folders(within)?,
+        })
     }
 }

@@ -5,6 +5,7 @@ use crate::table::{Rows, TableWriter, Times, Type::*, columns};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use kestrel_types::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 const UPDATES_A_REST: usize = 1_024;
 
@@ -82,8 +83,11 @@ impl TrailFile {
         let [earliest, latest] = self.times.unwrap_or([head.time; 2]);
         self.times = Some([earliest.min(head.time), latest.max(head.time)]);
         let updates = block.iter().flat_map(|chunk| chunk.updates.iter_whole());
+        let mut held = Held::default();
         for (count, update) in (1..).zip(updates) {
-            self.add_update(head, &update?)?;
+            let update = update?;
+            self.add_update(head, &update, held.requeued_by(&update))?;
+            held.note(update);
             if count % UPDATES_A_REST == 0 {
                 rest();
             }
@@ -91,9 +95,15 @@ impl TrailFile {
         Ok(())
     }
 
-    fn add_update(&mut self, head: BlockHead, update: &Update) -> Result<()> {
+    fn add_update(
+        &mut self,
+        head: BlockHead,
+        update: &Update,
+        requeued: Option<Name>,
+    ) -> Result<()> {
         for (item, event) in update.events.iter().enumerate() {
-            let Some(kind) = kind_of(event, update.events.get(item + 1)) else { continue };
+            let kind = kind_of(event, update.events.get(item + 1), requeued.is_some());
+            let Some(kind) = kind else { continue };
             self.table.add_row(|to| {
                 to.unsigned(Col::History, self.history.0);
                 to.unsigned(Col::Block, head.id.number.0);
@@ -108,7 +118,7 @@ impl TrailFile {
                     to.unsigned(Col::Session, id.session.0);
                     to.unsigned(Col::Request, id.seq);
                 }
-                write_event(event, to);
+                write_event(event, requeued, to);
             })?;
         }
         Ok(())
@@ -116,6 +126,41 @@ impl TrailFile {
 
     pub fn finish(self) -> Result<Bytes> {
         self.table.finish(self.times.context("a part has no block")?)
+    }
+}
+
+/// An order, within its account.
+type Name = (ClientOrderId, MarketId);
+
+/// A turn does not name its order, but only that order's result in an earlier answer of the same block.
+#[derive(Default)]
+struct Held {
+    answers: FxHashMap<(AccountId, u32), Update>,
+    /// An order that was made smaller while it was held has its turn told for each of those requests too.
+    new_places: FxHashSet<(MarketId, OrderId)>,
+}
+
+impl Held {
+    fn note(&mut self, update: Update) {
+        if let Some(answer) = update.head.answer.filter(|_| update.held_orders() > 0) {
+            self.answers.insert((update.head.account, answer.ordinal), update);
+        }
+    }
+
+    /// The order that an update gives another place in the book, if it is such a turn.
+    fn requeued_by(&mut self, update: &Update) -> Option<Name> {
+        let turn = update.turn()?;
+        let answer = self.answers.get(&(update.head.account, turn.answer.ordinal))?;
+        let (name, held_as) = match *answer.events.get(turn.place as usize)? {
+            Event::Placed { ref order, order_id, .. } => {
+                ((order.client_id, order.market), order_id)
+            }
+            Event::Replaced { client_id, market, order_id, .. } => ((client_id, market), order_id),
+            // An immediate order is placed in its turn.
+            _ => return None,
+        };
+        (turn.order_id != held_as && self.new_places.insert((name.1, turn.order_id)))
+            .then_some(name)
     }
 }
 
@@ -127,28 +172,43 @@ impl TrailFile {
 ///   `tag`, a `flag`, and a `trigger` with its `trigger_price`.
 /// - `replaced`: It has `client_id`, `market`, `order_id`, and the new `price` and open `lots`.
 /// - `triggered`: It has `client_id`, `market` and `order_id`.
+/// - `requeued`: A held order has taken a new place in the book at its turn. It has `client_id`, `market` and the new
+///   `order_id`.
 /// - `fill`: It has `market`, `trade`, `role`, `side`, `price`, `lots` and `lots_left`, and the order's
 ///   `client_id`, `order_id` and `tag`.
 /// - `cancelled`: It has `client_id`, `market` and the open `lots`.
 /// - `removed`: It has the same, and the venue's `reason`. A held order that is rejected at its turn is `placed`
 ///   and then `removed`, with the rejection as its `reason`.
 /// - `rejected`: It has `reason` and `client_id`. A new order also has its terms.
-fn kind_of(event: &Event, next: Option<&Event>) -> Option<&'static str> {
+fn kind_of(event: &Event, next: Option<&Event>, is_requeued: bool) -> Option<&'static str> {
+    use Event::*;
+    // No arm is a wildcard, since each event that changes an order's id, price or size needs a row.
     Some(match event {
-        Event::Placed { .. } => "placed",
-        Event::Replaced { .. } => "replaced",
-        Event::Triggered { .. } => "triggered",
-        Event::Filled(_) => "fill",
-        Event::Cancelled { .. } => "cancelled",
-        Event::Removed { .. } => "removed",
-        Event::Declined { .. } => "rejected",
-        Event::Rejected { .. } if matches!(next, Some(Event::Declined { .. })) => return None,
-        Event::Rejected { client_id: Some(_), .. } => "rejected",
-        _ => return None,
+        Placed { .. } => "placed",
+        Replaced { .. } => "replaced",
+        Triggered { .. } => "triggered",
+        Turn(_) if is_requeued => "requeued",
+        Filled(_) => "fill",
+        Cancelled { .. } => "cancelled",
+        Removed { .. } => "removed",
+        Declined { .. } => "rejected",
+        Rejected { .. } if matches!(next, Some(Declined { .. })) => return None,
+        Rejected { client_id: Some(_), .. } => "rejected",
+        // Other events tell what these do to orders.
+        Turn(_) | Held { .. } | Quoted { .. } | Frozen { .. } | FilledSoFar(_) | Receipt(_) => {
+            return None;
+        }
+        Rejected { .. } | Gone(_) | Done | Queued { .. } | Unknown(_) => return None,
+        KeyAdded(_) | KeyRevoked(_) | AccountOpened(_) | MarketListed(_) | Marked(_) => {
+            return None;
+        }
+        Transfer { .. } | Moved(_) | Balance(_) | Custody(_) | CustodyStep(_) => return None,
+        Unrecovered(_) | Administered(_) | Lineup(_) | Memo(_) | Proposed(_) => return None,
+        Approved(_) | ProgramChanged(_) | Recovery(_) | Closing(_) => return None,
     })
 }
 
-fn write_event(event: &Event, to: &mut Rows) {
+fn write_event(event: &Event, requeued: Option<Name>, to: &mut Rows) {
     let mut name = |client_id: ClientOrderId, market: MarketId| {
         to.unsigned(Col::ClientId, client_id.0);
         to.signed(Col::Market, market.0);
@@ -175,6 +235,10 @@ fn write_event(event: &Event, to: &mut Rows) {
         Event::Triggered { client_id, market, order_id } => {
             name(client_id, market);
             to.unsigned(Col::OrderId, order_id.0);
+        }
+        Event::Turn(ref turn) if let Some((client_id, market)) = requeued => {
+            name(client_id, market);
+            to.unsigned(Col::OrderId, turn.order_id.0);
         }
         Event::Cancelled { client_id, market, lots } => {
             name(client_id, market);
@@ -238,4 +302,72 @@ fn write_fill(fill: &Fill, to: &mut Rows) {
 fn write_reason(reason: impl serde::Serialize, to: &mut Rows) {
     let json = Bytes::from(serde_json::to_vec(&reason).expect("it is a word"));
     to.text(Col::Reason, json.slice(1..json.len() - 1));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::table::TableFile;
+
+    #[test]
+    fn a_held_order_that_takes_a_new_place_at_its_turn_has_one_row_for_that() {
+        let (account, market, price, lots) = (AccountId(1), MarketId(0), Ticks(100), Lots(2));
+        let answer = |ordinal| Answer {
+            id: RequestId { key: KeyId(0), session: SessionId(1), seq: 1 },
+            ordinal,
+        };
+        let placed = |id| {
+            let (client_id, side, tif) =
+                (ClientOrderId(id), Side::Buy, TimeInForce::GoodTillCancel);
+            let order = Order { client_id, market, side, price, lots, tif, reduce_only: false };
+            Event::Placed { order, order_id: OrderId(id), extras: None }
+        };
+        let shrunk = Event::Replaced {
+            client_id: ClientOrderId(2),
+            market,
+            order_id: OrderId(2),
+            price,
+            lots: Lots(1),
+        };
+        let turn = |ordinal, place, id| {
+            let turn = Turn {
+                answer: answer(ordinal),
+                place,
+                order_id: OrderId(id),
+                rejected: None,
+                remainder: None,
+            };
+            (None, vec![Event::Turn(turn.into())])
+        };
+        let all = [
+            (Some(answer(0)), vec![placed(1), placed(2), Event::Held { orders: 2 }]),
+            (Some(answer(1)), vec![shrunk, Event::Held { orders: 1 }]),
+            turn(0, 0, 1),
+            turn(0, 1, 9),
+            turn(1, 0, 9),
+        ];
+        let update = |(seq, (answer, events)): (_, (_, Vec<_>))| Update {
+            head: UpdateHead { account, seq: UpdateSeq(seq), answer },
+            events: events.into(),
+        };
+        let (updates, block) = (Vec::from_iter((1..).zip(all).map(update)), BlockId::FIRST);
+        let close = Some(BlockHead { id: block, time: Millis(1), count: 2 });
+        let mut file = TrailFile::new(HistoryId::ORIGINAL).unwrap();
+        file.add(
+            &[Chunk { block, updates: updates.iter().collect(), close, ..Chunk::default() }],
+            &|| {},
+        )
+        .unwrap();
+
+        let mut rows = Vec::new();
+        let read = TableFile::of_bytes(file.finish().unwrap()).unwrap().each_row(|group, row| {
+            let kind = str::from_utf8(group.bytes(Col::Kind, row)?.unwrap())?;
+            let [name, id] =
+                [Col::ClientId, Col::OrderId].map(|it| group.number(it, row).unwrap().unwrap());
+            rows.push(format!("{kind} {name} as {id}"));
+            Ok(())
+        });
+        read.unwrap();
+        assert_eq!(rows, ["placed 1 as 1", "placed 2 as 2", "replaced 2 as 2", "requeued 2 as 9"]);
+    }
 }

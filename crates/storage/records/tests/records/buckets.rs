@@ -14,6 +14,9 @@ type Objects = BTreeMap<String, Vec<u8>>;
 /// While an object has this name, the bucket answers as if it did not exist.
 const NO_BUCKET: &str = "no bucket";
 
+/// While one has this name, it has a default retention.
+const RETAINS: &str = "retains";
+
 /// Has only what every S3-compatible store has: it neither deletes in bulk nor copies.
 struct PlainBucket {
     endpoint: String,
@@ -60,6 +63,11 @@ fn serve(mut tcp: &TcpStream, objects: &mut Objects) -> Option<()> {
         }
         _ if method == "POST" || header("x-amz-copy-source").is_some() => {
             (400, "<Error><Code>NotImplemented</Code></Error>".into())
+        }
+        ("PUT", _)
+            if objects.contains_key(RETAINS) && header("x-amz-checksum-sha256").is_none() =>
+        {
+            (400, "<Error><Code>InvalidRequest</Code></Error>".into())
         }
         ("PUT", Some(_)) if header("if-none-match").is_some() => (412, vec![]),
         ("PUT", _) => (200, objects.insert(key.into(), body).map_or(vec![], |_| vec![])),
@@ -108,6 +116,14 @@ fn records_go_on_after_a_restore_in_a_bucket_that_neither_deletes_in_bulk_nor_co
     let objects = bucket.objects.lock();
     assert_eq!(objects.keys().filter(|it| it.contains(".abandoned-")).count(), 3);
     assert_eq!(objects.keys().filter(|it| it.ends_with(".parquet")).count(), 4);
+}
+
+#[test]
+fn every_upload_has_a_checksum() {
+    let bucket = PlainBucket::start();
+    bucket.objects.lock().insert(RETAINS.into(), Vec::new());
+    assert!(bucket.store("live").create("one", "bytes".into()).unwrap());
+    bucket.store("live").replace("other", "bytes".into()).unwrap();
 }
 
 #[test]

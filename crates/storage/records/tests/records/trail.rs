@@ -3,11 +3,11 @@
 use crate::{fast, original, venue::*};
 use kestrel_archive::Blocks;
 use kestrel_disk::SimDisk;
-use kestrel_records::{Remains, Trail, TrailConfig};
+use kestrel_records::{Remains, Store, Trail, TrailConfig, TrailSource, Watch};
 use kestrel_types::*;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::RowAccessor;
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 use tempfile::tempdir;
 
 struct Writer<'a> {
@@ -16,30 +16,60 @@ struct Writer<'a> {
     lineage: Lineage,
     blocks_kept: Option<u64>,
     given_up_before: BlockNumber,
+    venue: &'a str,
+    host: &'a str,
 }
 
 impl<'a> Writer<'a> {
     fn to(folder: &'a Path) -> Self {
         let (data, given_up_before) = (Arc::new(SimDisk::new(0)), BlockNumber(0));
-        Self { folder, data, lineage: original(), blocks_kept: None, given_up_before }
+        Self {
+            folder,
+            data,
+            lineage: original(),
+            blocks_kept: None,
+            given_up_before,
+            venue: "venue",
+            host: "east",
+        }
+    }
+
+    fn store(&self) -> Store {
+        let place = self.folder.to_str().unwrap().parse().unwrap();
+        let store = Store::new(&place, self.venue).unwrap().alone(self.venue).unwrap();
+        store.hosts.set(vec![self.host.into()]);
+        store
     }
 
     /// Starts on an archive of these blocks.
-    fn start<'b>(&self, blocks: impl IntoIterator<Item = &'b Chunk>) -> (Trail, Blocks) {
+    fn start<'b>(&self, blocks: impl IntoIterator<Item = &'b Chunk>) -> (Trail, TrailSource) {
         let Self { blocks_kept, given_up_before, .. } = *self;
         let archive =
             Replica::new(1, self.folder, &self.lineage).archiving(blocks).archive.reader();
-        let config = TrailConfig { store: store_in(self.folder), blocks_kept, given_up_before };
-        let held = archive.held();
-        (Trail::new(config, self.lineage.clone(), archive, self.data.clone()), held)
+        let config = TrailConfig { store: self.store(), blocks_kept, given_up_before };
+        let source = TrailSource { confirmed: archive.held(), runs: true };
+        (Trail::new(config, self.lineage.clone(), (archive, self.data.clone()), 0), source)
     }
 
     /// Gives its gaps, once it has done all that it can.
     fn run<'b>(&self, blocks: impl IntoIterator<Item = &'b Chunk>) -> Vec<[u64; 2]> {
         let (mut trail, held) = self.start(blocks);
-        while trail.advance(&held).unwrap() {}
-        trail.gaps().into_iter().map(|gap| [gap.start, gap.end].map(|it| it.number.0)).collect()
+        gaps_after(&mut trail, &held, 0)
     }
+}
+
+/// The same at some second.
+fn gaps_after(trail: &mut Trail, source: &TrailSource, second: u64) -> Vec<[u64; 2]> {
+    while trail.advance(source, Duration::from_secs(second)).unwrap() {}
+    trail.gaps().into_iter().map(|gap| [gap.start, gap.end].map(|it| it.number.0)).collect()
+}
+
+fn confirming(blocks: [u64; 2]) -> TrailSource {
+    TrailSource { confirmed: Blocks::from([fast(blocks[0])..fast(blocks[1])]), runs: true }
+}
+
+fn restored_after(block: u64) -> Lineage {
+    Lineage(vec![Fork { history: HistoryId(7), after: fast(block) }])
 }
 
 fn between(venue: &Venue, [from, to]: [u64; 2]) -> impl Iterator<Item = &Chunk> {
@@ -98,7 +128,7 @@ fn a_gap_is_named_until_it_is_filled_or_accepted() {
     assert!(writer.run(between(&venue, [600, 651])).is_empty());
     assert_eq!(
         in_sight(folder.path()),
-        [[101, 301], [401, 601]].map(|it| fills(&venue, it)).concat()
+        [[1, 301], [401, 601]].map(|it| fills(&venue, it)).concat()
     );
 }
 
@@ -117,7 +147,7 @@ fn nothing_is_written_while_the_volume_is_unmounted_and_nothing_lacks_afterwards
     let (venue, folder) = (Venue::new(6).run_to(450, 2), tempdir().unwrap());
     let mut trail = Writer::to(folder.path()).start(&venue.blocks).0;
     let mut reach = |end| -> anyhow::Result<()> {
-        while trail.advance(&[fast(1)..fast(end)].into())? {}
+        while trail.advance(&confirming([1, end]), Duration::ZERO)? {}
         Ok(())
     };
     reach(250).unwrap();
@@ -146,7 +176,7 @@ fn after_a_restore_queries_find_only_the_new_timeline_and_no_file_is_deleted() {
     let (old, folder) = (Venue::new(5).run_to(450, 2), tempdir().unwrap());
     Writer::to(folder.path()).run(&old.blocks);
     let new = old.restored_to(fast(233)).run_to(510, 2);
-    let lineage = Lineage(vec![Fork { history: HistoryId(7), after: fast(233) }]);
+    let lineage = restored_after(233);
     let writer = Writer { lineage, ..Writer::to(folder.path()) };
     assert!(writer.run(between(&new, [190, 511])).is_empty());
     assert_eq!(in_sight(folder.path()), fills(&new, [1, 501]));
@@ -163,11 +193,21 @@ fn a_second_restore_to_a_later_block_brings_back_the_files_that_the_first_one_hi
             let lineage = Lineage(vec![Fork { history: HistoryId(history), after: fast(after) }]);
             let writer = Writer { lineage, ..Writer::to(folder.path()) };
             let (mut trail, held) = writer.start(between(&new, [from, 511]));
-            assert!((0..50).any(|_| !trail.advance(&held).unwrap()), "it never rests");
+            assert!(
+                (0..50).any(|_| !trail.advance(&held, Duration::ZERO).unwrap()),
+                "it never rests"
+            );
             assert!(trail.gaps().is_empty());
             assert_eq!(in_sight(folder.path()), fills(&new, [1, 501]));
         }
     }
+}
+
+fn read_folder<'a>(store: &Store, chunks: impl Iterator<Item = &'a Chunk>, sure: u64) {
+    let watch = Watch::default();
+    let mut remains = Remains::new(store, &watch).unwrap();
+    chunks.for_each(|it| remains.add((HistoryId::ORIGINAL, fast(sure)), it).unwrap());
+    remains.finish(Some(&original())).unwrap();
 }
 
 #[test]
@@ -179,14 +219,110 @@ fn old_folders_give_the_abandoned_timeline_each_row_that_filled_no_file_once() {
     assert_eq!(Remains::place_of(&*writer.data).unwrap().as_ref(), Some(store.location()));
     // A folder gives its log's blocks first, and then its archive's.
     for [checkpoint, end] in [[361, 440], [421, 451], [1, 445]] {
-        let mut remains = Remains::new(&store).unwrap();
         let chunks = between(&old, [checkpoint, end]).chain(between(&old, [1, checkpoint]));
-        chunks.for_each(|it| remains.add(HistoryId::ORIGINAL, it).unwrap());
-        remains.finish().unwrap();
+        read_folder(&store, chunks, end - 2);
     }
-    let lineage = Lineage(vec![Fork { history: HistoryId(7), after: fast(233) }]);
+    let lineage = restored_after(233);
     let new = old.restored_to(fast(233)).run_to(310, 2);
     Writer { lineage, ..Writer::to(folder.path()) }.run(between(&new, [90, 311]));
     assert_eq!(in_sight(folder.path()), fills(&new, [101, 301]));
     assert_eq!(rows_in(folder.path(), ".abandoned"), fills(&old, [201, 451]));
+}
+
+#[test]
+fn an_old_folders_blocks_that_the_new_timeline_keeps_come_into_sight_if_they_were_committed() {
+    for (sure, gaps) in [(450, vec![]), (350, vec![[301, 401]])] {
+        let (old, folder) = (Venue::new(8).run_to(450, 2), tempdir().unwrap());
+        let writer = Writer::to(folder.path());
+        writer.run(between(&old, [1, 120]));
+        // The writer's own folder ends within a span.
+        read_folder(&writer.store(), between(&old, [1, 120]), 119);
+        read_folder(&writer.store(), old.blocks.iter(), sure);
+        let new = old.restored_to(fast(433)).run_to(510, 2);
+        let writer = Writer { lineage: restored_after(433), ..writer };
+        assert_eq!(writer.run(between(&new, [390, 511])), gaps);
+        if gaps.is_empty() {
+            assert_eq!(in_sight(folder.path()), fills(&new, [1, 501]));
+            assert_eq!(rows_in(folder.path(), ".abandoned"), fills(&old, [401, 451]));
+        }
+    }
+}
+
+#[test]
+fn the_older_blocks_that_an_archive_gains_are_written_too() {
+    let (venue, folder) = (Venue::new(9).run_to(450, 2), tempdir().unwrap());
+    let mut trail = Writer::to(folder.path()).start(&venue.blocks).0;
+    for from in [280, 150, 1] {
+        assert!(gaps_after(&mut trail, &confirming([from, 451]), 0).is_empty());
+    }
+    assert_eq!(in_sight(folder.path()), fills(&venue, [1, 401]));
+}
+
+#[test]
+fn a_running_writer_replaces_lost_and_damaged_files_or_else_names_them() {
+    let (venue, folder) = (Venue::new(10).run_to(550, 2), tempdir().unwrap());
+    let (mut trail, all) = Writer::to(folder.path()).start(&venue.blocks);
+    gaps_after(&mut trail, &all, 0);
+    let file = |first: u64| {
+        let name = format!("venue/orders/history-0/000000/{first:012}-{:012}.parquet", first + 99);
+        folder.path().join(name)
+    };
+    let lost = std::fs::read(file(101)).unwrap();
+    [101, 201].into_iter().for_each(|it| std::fs::remove_file(file(it)).unwrap());
+    let mut rotten = std::fs::read(file(301)).unwrap();
+    rotten[20] ^= 1;
+    std::fs::write(file(301), rotten).unwrap();
+    let source = confirming([180, 551]);
+    assert_eq!((1..30).map(|it| gaps_after(&mut trail, &source, it)).last().unwrap(), [[101, 201]]);
+    std::fs::write(file(101), lost).unwrap();
+    assert!(gaps_after(&mut trail, &source, 40).is_empty());
+    assert_eq!(in_sight(folder.path()), fills(&venue, [1, 501]));
+}
+
+#[test]
+fn no_drill_no_restore_on_other_hosts_and_no_old_replica_changes_a_store() {
+    let (old, folder) = (Venue::new(11).run_to(450, 2), tempdir().unwrap());
+    let new = old.restored_to(fast(233)).run_to(510, 2);
+    let live = || Writer::to(folder.path());
+    let restored = || Writer { lineage: restored_after(233), ..live() };
+    let refusal = |writer: Writer, venue: &Venue, runs| {
+        let (before, (mut trail, source)) = (files(folder.path()), writer.start(&venue.blocks));
+        let why = trail.advance(&TrailSource { runs, ..source }, Duration::ZERO).unwrap_err();
+        assert!(before == files(folder.path()), "{why}");
+        why.to_string()
+    };
+    live().run(&old.blocks);
+    assert!(refusal(Writer { host: "west", ..restored() }, &new, true).contains("other addresses"));
+    let (elsewhere, watch) = (Writer { host: "west", ..live() }.store(), Watch::default());
+    assert!(Remains::new(&elsewhere, &watch).is_err());
+    restored().run(&new.blocks);
+    assert!(refusal(live(), &old, false).contains("until a majority"));
+    // The last release left neither.
+    for mark in ["_hosts", "_lineage.json"] {
+        assert!(
+            refusal(Writer { venue: "drill", ..restored() }, &new, true).contains("another venue")
+        );
+        std::fs::remove_file(folder.path().join("venue").join(mark)).unwrap();
+    }
+    assert!(refusal(Writer { venue: "drill", ..restored() }, &new, true).contains("another venue"));
+    assert!(restored().run(&new.blocks).is_empty());
+}
+
+#[test]
+fn another_thread_sees_a_writer_hang() {
+    let (venue, folder) = (Venue::new(12).run_to(150, 2), tempdir().unwrap());
+    let (mut trail, source) = Writer::to(folder.path()).start(&venue.blocks);
+    gaps_after(&mut trail, &confirming([1, 50]), 0);
+    // Opening a pipe blocks until somebody writes to it.
+    let marker = folder.path().join("venue/_lineage.json");
+    std::fs::remove_file(&marker).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&marker).status().unwrap().success());
+    let watch = trail.watch.clone();
+    std::thread::spawn(move || trail.advance(&source, Duration::ZERO));
+    let mut why = None;
+    while why.is_none() {
+        watch.check(Watch::PATIENCE * 2, Watch::PATIENCE, |it| why = Some(it.to_string()));
+        std::thread::yield_now();
+    }
+    assert_eq!(why.unwrap(), "it does not answer");
 }
