@@ -121,6 +121,29 @@ async fn after_three_disks_are_lost_the_operator_can_go_on_from_the_survivors() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "it mounts a small volume, which needs root or user namespaces"]
+async fn a_start_on_a_full_volume_waits_for_room() {
+    const ON_A_FULL_VOLUME: &str = r#"mount -t tmpfs -o size=64m none "$0" || exit
+        cat /dev/zero >"$0/filler"
+        exec "$@""#;
+    let mut venue = Venue::open(&[RICH]).await;
+    let (id, volume) = (venue.replicas().await[4], tempfile::tempdir().unwrap());
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", ON_A_FULL_VOLUME]).arg(volume.path());
+    command.args([env!("CARGO_BIN_EXE_kestrel"), "replica", "--id", &id.to_string(), "--data"]);
+    command.arg(volume.path().join("data"));
+    venue.cluster.run_as(NodeName::Replica(id), command).unwrap();
+    let has_tried_twice = async || {
+        venue.cluster.check_alive().unwrap();
+        (venue.log_of(id).matches("waiting for room").count() >= 2).then_some(())
+    };
+    until("it to wait", has_tried_twice).await;
+    let pid = venue.cluster.pid(NodeName::Replica(id)).unwrap();
+    fs::remove_file(format!("/proc/{pid}/root{}/filler", text(volume.path()))).unwrap();
+    venue.command(&format!("cluster wait --replica {id}")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_cannot_write_stops_and_says_why() {
     let mut venue = forgetful_venue(0).await;
     let traffic = Traffic::start(&venue);

@@ -1,5 +1,6 @@
 //! Runs a replica's stages on threads, joins them to sockets, and has its offline commands.
 
+mod afresh;
 mod bucket_backup;
 mod continuous;
 mod currency;

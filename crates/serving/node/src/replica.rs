@@ -267,7 +267,34 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
     runtime.on_thread_start(|| Priority::Relay.take());
     let runtime =
         runtime.worker_threads(cores().min(3)).thread_name("sockets").enable_all().build()?;
-    let started = obey_stop_request(&runtime)?;
+    let stages = obey_stop_request(&runtime)?;
+    let started = start(&args, &runtime, &stages).inspect_err(crate::afresh::start_afresh_if_full);
+    let Started { _lock, end, owner, store } = started?;
+    let result = end.recv()?.context("the replica has stopped");
+    if result.is_err() {
+        // `exec` stops ignoring SIGPIPE before it ends the other threads, so none may write to a link.
+        runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+        history::observer::restart_if_abandoned(&args.data, &owner);
+        later::keep_notes_if_abandoned(&args.data, &owner.cluster, &store);
+    } else {
+        runtime.shutdown_background();
+    }
+    result
+}
+
+struct Started {
+    _lock: std::fs::File,
+    /// Tells why it has stopped.
+    end: crossbeam_channel::Receiver<Result<()>>,
+    owner: folder::Owner,
+    store: kestrel_records::Store,
+}
+
+fn start(
+    args: &ReplicaArgs,
+    runtime: &Runtime,
+    started: &OnceLock<Arc<Wiring>>,
+) -> Result<Started> {
     let cluster = ClusterConfig::load(&args.cluster)?;
     let address = &cluster.replica(args.id)?.address;
     let linker = Linker::new(&cluster, NodeName::Replica(args.id))?;
@@ -298,7 +325,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         clock_error_ms: args.clock_error_ms.unwrap_or(0),
     };
     let running = runtime.block_on(settler.settle(standing)).with_context(in_folder)?;
-    args.admit_build(&running.claim_for(None), &linker, &runtime).with_context(in_folder)?;
+    args.admit_build(&running.claim_for(None), &linker, runtime).with_context(in_folder)?;
     let sources = history::Sources::new(&running.begun, args.id, &args.abandoned);
     records.lineage = running.begun.lineage();
     keep_backups_last_orders(backup.as_ref(), &records.lineage, order_records.as_ref())?;
@@ -323,7 +350,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
         move || rest.take(Rester::Background)
     });
     let stages = args.open(config, &stores).with_context(in_folder)?;
-    let door = args.door(&linker, &runtime)?;
+    let door = args.door(&linker, runtime)?;
 
     let (senders, receivers): (Vec<_>, Vec<_>) = stages.iter().map(|_| threads::mailbox()).unzip();
     let history = Arc::new(History::new(
@@ -354,16 +381,7 @@ pub fn run_replica(args: ReplicaArgs) -> Result<()> {
 
     start_stages(stages.into_iter().zip(receivers), &wiring, [&workers, &hashers])?;
     tracing::info!(id = %args.id, %address, build = build_name(), "started");
-    let result = end.recv()?.context("the replica has stopped");
-    if result.is_err() {
-        // `exec` stops ignoring SIGPIPE before it ends the other threads, so none may write to a link.
-        runtime.shutdown_timeout(std::time::Duration::from_secs(1));
-        history::observer::restart_if_abandoned(&args.data, &owner);
-        later::keep_notes_if_abandoned(&args.data, &owner.cluster, &records.store);
-    } else {
-        runtime.shutdown_background();
-    }
-    result
+    Ok(Started { _lock, end, owner, store: records.store })
 }
 
 fn start_stages(

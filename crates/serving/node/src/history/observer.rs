@@ -7,7 +7,7 @@ use anyhow::Result;
 use kestrel_disk::{RECORDS_FOLDER, RealDisk};
 use kestrel_restore::Outline;
 use kestrel_types::HistoryId;
-use std::{env, fs, io::Write, os::unix::process::CommandExt, path::Path, process, sync::Arc};
+use std::{fs, path::Path, sync::Arc};
 
 const PREFIX: &str = "abandoned-";
 
@@ -44,9 +44,6 @@ pub(crate) fn clear_if_abandoned(data: &Path, owner: &Owner) -> Result<()> {
 /// Runs the process's line again in its place, if it has stopped on such a folder.
 pub(crate) fn restart_if_abandoned(data: &Path, owner: &Owner) {
     if abandoned(data, owner).is_some() {
-        let mut line = env::args_os();
-        _ = kestrel_net::LogQueue.flush();
-        let error = process::Command::new(line.next().unwrap_or_default()).args(line).exec();
-        tracing::error!(%error, "cannot start afresh; start the observer again");
+        crate::afresh::start_afresh();
     }
 }
