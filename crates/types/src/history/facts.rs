@@ -52,7 +52,7 @@ impl Event {
             // Trading is abandoned.
             Placed { .. } | Cancelled { .. } | Replaced { .. } | Removed { .. } | Gone(_) => {}
             Filled(_) | FilledSoFar(_) | Triggered { .. } | Quoted { .. } | Frozen { .. } => {}
-            Held { .. } | Turn(_) | Queued { .. } | Marked(_) | Balance(_) => {}
+            Held { .. } | Turn(_) | Queued { .. } | Marked(_) | Balance(_) | Named(_) => {}
             // Nothing has happened, or another event tells what has.
             Done | Rejected { .. } | Declined { .. } | Proposed(_) | Approved(_) => {}
             Custody(_) | CustodyStep(_) | Unrecovered(_) => {}
