@@ -198,7 +198,7 @@ fn kind_of(event: &Event, next: Option<&Event>, is_requeued: bool) -> Option<&'s
         Turn(_) | Held { .. } | Quoted { .. } | Frozen { .. } | FilledSoFar(_) | Receipt(_) => {
             return None;
         }
-        Rejected { .. } | Gone(_) | Done | Queued { .. } | Unknown(_) => return None,
+        Rejected { .. } | Gone(_) | Done | Named(_) | Queued { .. } | Unknown(_) => return None,
         KeyAdded(_) | KeyRevoked(_) | AccountOpened(_) | MarketListed(_) | Marked(_) => {
             return None;
         }
