@@ -33,4 +33,4 @@ The example vault never borrows, and says so with `Fund::open_without_loans`. A 
 
 ## Limits
 
-A lender with other messages looks like a gift. Its repayment is refused, which its author meets in the first test. A vault that is deployed keeps its code until it is upgraded, and its `migrate` must then call `loans::count` for a loan that is open.
+A loan from a lender with other messages first looked like a gift, and is [now refused](bugs/strange-loan-counted-as-a-gain.md). Holders can [now leave](bugs/paused-lender-locked-holders-in.md) while a lender is paused. A vault that is deployed keeps its code until it is upgraded, and its `migrate` must then call `loans::count` for a loan that is open.

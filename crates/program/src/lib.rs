@@ -184,7 +184,8 @@ pub struct Grant {
 /// Calls another program, as its sender. If that reverts, so does the whole call.
 ///
 /// A [loan](loans) that is taken in this way counts against the program's shares. A [`fund::Fund`] may grant
-/// spending only to repay one, since its price would miss any other money that it placed with a program.
+/// spending only to repay one, since its price would miss any other money that it placed with a program. Nor may
+/// the callee pay it anything else, since that could be a loan that its price would miss.
 pub fn call<O: BorshDeserialize>(
     program: AccountId,
     input: &impl BorshSerialize,
@@ -204,8 +205,8 @@ pub fn try_call<O: BorshDeserialize>(
     Some(decode(&call_on_books(op, program, &encode(input), grant)?, MALFORMED))
 }
 
-/// [`call`], but all the money that it moves counts as a gain or a loss at once. It is for an expense,
-/// and saves gas on a loan that the same call repays in full.
+/// [`call`], but all the money that it moves counts as a gain or a loss at once. It is for an expense or for
+/// income, and saves gas on a loan that the same call repays in full.
 pub fn call_off_books<O: BorshDeserialize>(
     program: AccountId,
     input: &impl BorshSerialize,
@@ -216,8 +217,8 @@ pub fn call_off_books<O: BorshDeserialize>(
 }
 
 fn call_on_books(op: u32, program: AccountId, input: &[u8], grant: Grant) -> Option<Vec<u8>> {
-    loans::before_call(input, grant);
-    call_with(op, program, input, grant).inspect(|it| loans::after_call(program, input, it))
+    let before = loans::before_call(input, grant);
+    call_with(op, program, input, grant).inspect(|it| loans::after_call(program, input, it, before))
 }
 
 const MALFORMED: &str = "the called program's output is malformed";

@@ -76,7 +76,7 @@ impl SharePrice {
     ///
     /// This is an action. Ask before taking a deposit, and after any trading.
     pub fn current(context: &Context, shares: i128) -> Self {
-        let debts = loans::debts();
+        let debts = loans::ask();
         crate::require(debts.are_known, loans::UNKNOWN);
         let equity = act::current_account(context.program).equity;
         let cash = read::cash();

@@ -795,6 +795,23 @@ impl Rules {
         self >= Self(7)
     }
 
+    /// An upgrade waits for every user that the venue keeps from leaving, and counts a fund's loans against it. Before,
+    /// only a user's status counted.
+    pub fn waits_for_every_exit(self) -> bool {
+        self >= Self(8)
+    }
+
+    /// A ceiling on operations refuses a program's orders for the account. Before, it refused any call that granted
+    /// trading, which leaving a fund in kind needs.
+    pub fn admits_calls_under_ceilings(self) -> bool {
+        self >= Self(8)
+    }
+
+    /// A fund that owes the venue can be paid what it is due. Before, that reverted the call, whoever had sent it.
+    pub fn pays_indebted_funds_their_due(self) -> bool {
+        self >= Self(8)
+    }
+
     /// No call pays into a fund that owes the venue. Before, a newcomer paid a price that left the debt out.
     pub fn closes_indebted_funds(self) -> bool {
         self >= Self(7)

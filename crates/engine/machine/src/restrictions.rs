@@ -17,11 +17,12 @@ impl Machine {
         self.exchange.controls().check_milder(account, AccountStatus::NoWithdrawals)
     }
 
-    /// A program's orders pay gas and are not counted, so they would get round a ceiling on operations.
+    /// An upgrade's delay [waits](kestrel_exchange::Engine::is_hindered) for whoever the operator has refused here.
     #[inline]
     pub(crate) fn check_may_call(&self, account: AccountId, call: &Call) -> Result<(), Reject> {
         if call.grant.trade
-            && self.exchange.controls().ceilings(account).ops_per_block_max.is_some()
+            && !self.rules().admits_calls_under_ceilings()
+            && self.exchange.controls().has_ceiling_on_operations(account)
         {
             return Err(Reject::AccountRestricted);
         }

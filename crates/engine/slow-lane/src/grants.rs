@@ -113,8 +113,7 @@ impl Host<'_> {
     }
 
     pub fn orders_granted(&mut self, key: GrantKey, batch: (&[Op], bool), work_left: u64) -> Reply {
-        // These orders are not counted, so they would get round the ceiling.
-        let has_ceiling = self.exchange.controls().ceilings(key.0).ops_per_block_max.is_some();
+        let has_ceiling = self.exchange.controls().has_ceiling_on_operations(key.0);
         let mut row = match self.live_grant(key) {
             Ok(_) if has_ceiling => return Reply::Acted(Err(Reject::AccountRestricted)),
             Ok(row) => row,

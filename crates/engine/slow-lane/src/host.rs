@@ -51,11 +51,16 @@ impl<'a> Host<'a> {
     /// The venue would collect the money, and whoever paid in could not leave until all is paid.
     #[inline]
     fn pays_indebted_fund(&self) -> bool {
-        let is_fund =
-            |it| self.snapshot.storage.get(&StorageKey::new(it, &[CHARTER_TAG])).is_some();
+        let is_closed = |it| {
+            self.exchange.owes(it)
+                && self.snapshot.storage.get(&StorageKey::new(it, &[CHARTER_TAG])).is_some()
+        };
         self.exchange.owing().next().is_some()
             && self.snapshot.rules.closes_indebted_funds()
-            && self.gainers().any(|it| self.exchange.owes(it) && is_fund(it))
+            && match self.snapshot.rules.pays_indebted_funds_their_due() {
+                true => self.takers().any(is_closed),
+                false => self.gainers().any(is_closed),
+            }
     }
 
     /// Whether the call's sender owes, and is not the only one to gain money by it.
@@ -66,17 +71,35 @@ impl<'a> Host<'a> {
             && !self.gainers().eq([sender])
     }
 
+    /// What programs have paid to accounts in this call, or taken if it is negative: the account, the program, the amount.
+    fn payments(&self) -> impl Iterator<Item = (AccountId, AccountId, Atoms)> {
+        self.block.output.events_since(self.before.output).iter().filter_map(|it| match it {
+            (account, Event::Transfer { amount, reason: TransferReason::Program(program) }) => {
+                Some((*account, *program, **amount))
+            }
+            _ => None,
+        })
+    }
+
     /// Those whom the call has paid more than it took. A program's cash and its account count as one.
     #[cold]
     fn gainers(&self) -> impl Iterator<Item = AccountId> {
         let mut gains = BTreeMap::<_, Atoms>::new();
-        for (account, event) in self.block.output.events_since(self.before.output) {
-            if let Event::Transfer { amount, reason: TransferReason::Program(program) } = event {
-                *gains.entry(*account).or_default() += **amount;
-                *gains.entry(*program).or_default() -= **amount;
-            }
+        for (account, program, amount) in self.payments() {
+            *gains.entry(account).or_default() += amount;
+            *gains.entry(program).or_default() -= amount;
         }
         gains.into_iter().filter(|it| it.1 > Atoms::ZERO).map(|it| it.0)
+    }
+
+    /// The programs that have taken more from another account than they paid it, as a fund does of a deposit.
+    #[cold]
+    fn takers(&self) -> impl Iterator<Item = AccountId> {
+        let mut paid = BTreeMap::<_, Atoms>::new();
+        for (account, program, amount) in self.payments().filter(|it| it.0 != it.1) {
+            *paid.entry((program, account)).or_default() += amount;
+        }
+        paid.into_iter().filter(|it| it.1 < Atoms::ZERO).map(|it| it.0.0)
     }
 
     /// Call it before the call's first action.
@@ -125,6 +148,13 @@ impl<'a> Host<'a> {
             HostCall::Set { key, value } => {
                 self.set(program, &key, value.as_deref());
                 Reply::Stored
+            }
+            HostCall::Orders { account, .. }
+                if account != program
+                    && self.snapshot.rules.admits_calls_under_ceilings()
+                    && self.exchange.controls().has_ceiling_on_operations(account) =>
+            {
+                Reply::Acted(Err(Reject::AccountRestricted))
             }
             HostCall::Orders { account, ops, strict } => {
                 Reply::Traded(self.orders(account, &ops, strict, work_left))

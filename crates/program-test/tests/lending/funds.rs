@@ -130,17 +130,36 @@ fn a_loan_does_not_raise_the_cap_on_leverage() {
 }
 
 #[test]
-fn no_share_is_priced_while_a_lender_cannot_tell_the_debt() {
+fn while_a_lender_is_paused_holders_leave_on_the_worst_case_and_nobody_enters() {
+    let mut world = world();
+    let World { maker, supplier: leaver, .. } = world;
+    world.request(leaver, FundRequest::Deposit(Atoms(200_000))).unwrap();
+    world.fund_borrows(100_000);
+    world.wait(YEAR);
+    // Any call renews the note of the debt.
+    world.manage(json!("assets")).unwrap();
+    world.pause_pool(true);
+    world.wait(Millis(7 * DAY.0));
+    let deposit = world.request(maker, FundRequest::Deposit(Atoms(1_000)));
+    assert!(aborted(deposit).contains("a lender is paused"));
+    assert_eq!(world.venue.standing(world.vault, maker).is_sure, 0);
+    let paid = world.request(leaver, FundRequest::Withdraw(None)).unwrap();
+    world.pause_pool(false);
+    let stays = world.held_by(maker);
+    assert!((stays - 30..=stays).contains(&paid), "{paid} left, and {stays} stays");
+}
+
+#[test]
+fn no_share_is_priced_once_a_paused_lenders_interest_may_be_a_thousandth_of_the_fund() {
     let mut world = world();
     world.fund_borrows(50_000);
     let maker = world.maker;
     world.pause_pool(true);
-    for request in [FundRequest::Deposit(Atoms(1_000)), FundRequest::Withdraw(None)] {
-        assert!(aborted(world.request(maker, request)).contains("a lender is paused"));
-    }
-    assert_eq!(world.venue.standing(world.vault, maker).is_sure, 0);
+    world.wait(Millis(15 * DAY.0));
+    let refusal = aborted(world.request(maker, FundRequest::Withdraw(None)));
+    assert!(refusal.contains("a lender is paused"));
     world.pause_pool(false);
-    assert_about(world.request(maker, FundRequest::Withdraw(None)).unwrap(), 200_000);
+    assert_about(world.request(maker, FundRequest::Withdraw(None)).unwrap(), 200_000 - 205);
 }
 
 #[test]
@@ -222,4 +241,39 @@ fn a_fund_cannot_place_money_where_its_price_would_miss_it() {
     let mut world = world();
     let refusal = aborted(world.ask_pool(json!({"supply": {"amount": 50_000}}), 50_000));
     assert!(refusal.contains("call_off_books"), "{refusal}");
+}
+
+/// A lender with other messages. Whatever it is asked, it pays this account 5,000 of its margin.
+fn strange_lender(payee: AccountId) -> Vec<u8> {
+    use kestrel_examples::probe::abi::Op;
+    let move_money = |op: Op, account: &str| {
+        format!(
+            "(i32.store (i32.const 16) {account})
+             (drop (call 0 (i32.const {}) (i32.const 0) (i32.const 32) {}))",
+            op as u32,
+            "(i32.const 0)".repeat(4)
+        )
+    };
+    let text = format!(
+        r#"(module (import "kestrel" "host_v1" (func (param i32 i32 i32 i32 i32 i32 i32) (result i32)))
+            (memory (export "memory") 1) (func (export "call")
+            (drop (call 0 (i32.const {}) {} (i32.const 64) (i32.const 48)))
+            (i32.store (i32.const 0) (i32.const 5000)) {} {}))"#,
+        Op::Context as u32,
+        "(i32.const 0)".repeat(4),
+        move_money(Op::Take, "(i32.load (i32.const 96))"),
+        move_money(Op::Pay, &format!("(i32.const {payee})")),
+    );
+    wat::parse_str(text).unwrap()
+}
+
+#[test]
+fn a_fund_refuses_a_loan_that_it_cannot_count() {
+    let mut world = world();
+    world.pool = world.venue.deploy(world.supplier, &strange_lender(world.vault), &());
+    world.move_funds("cash", Funds::Deposit { account: world.pool, amount: Atoms(10_000) });
+    for command in [json!("claim"), json!({"borrow": {"amount": 5_000}})] {
+        let refusal = aborted(world.ask_pool(command, 0));
+        assert!(refusal.contains("whether this payment is a loan"), "{refusal}");
+    }
 }

@@ -103,7 +103,7 @@ impl<'a> Fund<'a> {
     /// Reads the terms, and asks any lenders what the fund owes. That makes gas late only after a
     /// loan or a repayment in the same slow block.
     pub fn open(context: &'a Context) -> Self {
-        loans::debts();
+        loans::ask();
         Self::read_terms(context)
     }
 
@@ -114,6 +114,7 @@ impl<'a> Fund<'a> {
     }
 
     fn read_terms(context: &'a Context) -> Self {
+        loans::note_fund();
         let (manager, limits, charges_fees) = CHARTER.get();
         let (period, allowance) =
             (context.time / limits.period_ms, budget::allowance(limits.loss_ppm));

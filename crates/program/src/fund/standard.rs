@@ -51,6 +51,7 @@ impl AsMut<Self> for State {
 /// Returns unless the input is a standard request.
 #[doc(hidden)]
 pub fn intercept(context: &Context, input: &[u8], handler: fn(&Context, Request) -> !) {
+    crate::loans::note_fund();
     let Some(abi::Request { kind, amount, management_ppm, performance_ppm, .. }) =
         abi::Request::read(input)
     else {

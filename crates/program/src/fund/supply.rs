@@ -11,6 +11,8 @@ use core::cell::Cell;
 /// A leaver's fraction of a lot may stay open if the fund is worth this many such lots.
 pub const FINE_LOT_RATIO: u64 = 10_000;
 
+const ASSETS_PER_DOUBT: Atoms = 1_000;
+
 crate::values! {
     /// All that the fund's calls change. The program stores it, beside whatever else each deposit changes.
     pub struct State {
@@ -98,6 +100,8 @@ impl Fund<'_> {
             (self.ownership().is_upgrading == 0).into(),
             "an upgrade is under way, so no deposit is taken",
         );
+        // It would buy at the worst case, at the cost of the other holders.
+        require(loans::debts().are_known.into(), loans::UNKNOWN);
         let ((_, assets), amount) = (self.look(state), Num::from(deposit));
         self.mint_fees(state, assets);
         // Unowned money would make one share dearer than any small deposit.
@@ -174,11 +178,20 @@ impl Fund<'_> {
 }
 
 fn sure_assets(now: Figures) -> Num {
-    require(loans::debts().are_known.into(), loans::UNKNOWN);
+    require(are_debts_sure(now), loans::UNKNOWN);
     net(now.assets())
 }
 
-/// Whether the fund's value is known well enough to price a share.
+/// A paused lender's interest is a doubt like that of a mark. Up to a thousandth of the fund, the worst case counts.
+fn are_debts_sure(now: Figures) -> Bool {
+    match loans::debts().doubt {
+        Some(0) => true.into(),
+        Some(doubt) => net(now.assets()).at_least(doubt * ASSETS_PER_DOUBT),
+        None => false.into(),
+    }
+}
+
+/// Whether the fund's value is known well enough for deposits and for new risk.
 pub fn is_sure(now: Figures) -> Bool {
     if loans::debts().are_known { now.is_sure() } else { false.into() }
 }

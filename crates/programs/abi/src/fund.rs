@@ -17,7 +17,10 @@ pub const BALANCES_TAG: u8 = 242;
 /// Likewise of those that it has pledged or queued.
 pub const ASIDE_TAG: u8 = 245;
 /// With [`MAGIC`], the key of the lenders that it owes: their count, and then each one's number, all as `u32`.
+/// With a lender's number after that, the key of the debt that it last noted, as an `i128`.
 pub const LENDERS_TAG: u8 = 249;
+/// The most lenders of one program. Each is asked in every call.
+pub const LENDERS_MAX: usize = 8;
 
 /// The shares that one unit of money buys of a new fund. Prices are those of so many.
 pub const SHARES_PRICED: i128 = 1_000_000_000_000;

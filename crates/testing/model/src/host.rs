@@ -323,6 +323,11 @@ impl<'a> Host<'a> {
             }
             HostCall::Take { from, amount } => Reply::Acted(self.pay(id, from, -amount.0)),
             HostCall::Pay { to, amount } => Reply::Acted(self.pay(id, to, amount.0)),
+            HostCall::Orders { account, .. }
+                if exchange.ceilings(account).ops_per_block_max.is_some() =>
+            {
+                Reply::Acted(Err(Reject::AccountRestricted))
+            }
             HostCall::Orders { account, ops, strict } => {
                 Reply::Traded(self.orders(account, &ops, strict))
             }

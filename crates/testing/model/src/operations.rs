@@ -48,11 +48,6 @@ impl Model {
         }
         if matches!(op, Op::Call(_) | Op::ReserveMemory { .. }) {
             exchange.check_status(who, AccountStatus::NoWithdrawals)?;
-            let trades = matches!(op, Op::Call(call) if call.grant.trade);
-            need(
-                !trades || exchange.ceilings(who).ops_per_block_max.is_none(),
-                Reject::AccountRestricted,
-            )?;
         }
         if matches!(op, Op::Call(_)) {
             exchange.check_unblocked(who)?;

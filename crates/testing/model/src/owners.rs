@@ -101,6 +101,15 @@ impl Program {
         list.as_chunks().0.iter().skip(1).map(|it| AccountId(u32::from_le_bytes(*it))).collect()
     }
 
+    /// What it has last noted that it owes its first eight lenders.
+    fn borrowed(&self) -> i128 {
+        let debt_to = |lender: AccountId| {
+            let key = [&b"\xf9\xffKfund\x00\x01"[..], &lender.0.to_le_bytes()].concat();
+            Some(i128::from_le_bytes(self.storage.get(&key[..])?[..].try_into().ok()?).max(0))
+        };
+        self.lenders().into_iter().take(8).filter_map(debt_to).fold(0, i128::saturating_add)
+    }
+
     pub fn ownership(&self) -> Ownership {
         let Title { owner, is_old, is_paused, delay, upgrades, ref upgrade, .. } = self.title;
         Ownership {
@@ -238,13 +247,28 @@ impl Lanes {
 }
 
 impl SlowLane {
+    /// Whether something that an account cannot lift itself keeps its calls from running or from paying it.
+    fn is_hindered(&self, who: AccountId, now: &Lanes) -> bool {
+        now.exchange.check_status(who, AccountStatus::NoWithdrawals).is_err()
+            || now.exchange.ceilings(who).ops_per_block_max == Some(0)
+            || now.exchange.withdrawals.owed_by(who) > 0
+            || now.paused.contains(&who)
+            || self.snapshot.paused.contains(&who)
+    }
+
     fn is_kept_in(&self, user: AccountId, id: AccountId, now: &Lanes) -> bool {
         let [free, aside] = now.programs[&id].shares_of(user);
         let is_fund = now.programs[&id].is_fund();
-        if now.exchange.check_status(user, AccountStatus::NoWithdrawals).is_err() {
-            return !is_fund || free.saturating_add(aside) > 0;
+        let called = || self.called.iter().filter(|it| it.0 == user);
+        let has_called = called().any(|it| it.1 == id);
+        if self.is_hindered(user, now) {
+            let may_have_called = has_called || called().count() >= 256;
+            return if is_fund { free.saturating_add(aside) > 0 } else { may_have_called };
         }
-        is_fund && aside > 0 && now.paused.iter().any(|it| self.called.contains(&(user, *it)))
+        has_called
+            && is_fund
+            && aside > 0
+            && now.paused.iter().any(|it| self.called.contains(&(user, *it)))
     }
 
     pub fn queue_upgrades(&mut self, now: &mut Lanes) {
@@ -256,10 +280,12 @@ impl SlowLane {
                 |it| now.exchange.check_status(it, AccountStatus::NoWithdrawals).is_ok();
             let may_upgrade = now.programs[&id].title.owner.is_some_and(is_active);
             let is_waived = now.title(id).upgrade.as_ref().is_some_and(|it| it.is_waived);
-            let users = self.called.iter().filter(|it| it.1 == id);
-            let all_can_leave = now.exchange.can_hand_all_over(id)
+            let is_upgrading = now.programs[&id].title.upgrade.is_some();
+            let all_can_leave = is_upgrading
+                && now.exchange.can_hand_all_over(id, now.programs[&id].borrowed())
                 && !owes_paused_lender
-                && !users.into_iter().any(|it| self.is_kept_in(it.0, id, now));
+                && !self.is_hindered(id, now)
+                && !now.exchange.account_ids().into_iter().any(|it| self.is_kept_in(it, id, now));
             let (counts, time) = (
                 may_upgrade
                     && !was_paused

@@ -333,8 +333,22 @@ impl SlowLane {
             let mut all = now.exchange.account_ids().into_iter();
             all.all(|who| gains(who) == (who == queued.sender))
         };
+        let takes = |fund| {
+            let paid_to = |who| {
+                let amount = |it: &(AccountId, Event)| match it.1 {
+                    Event::Transfer { ref amount, reason }
+                        if it.0 == who && reason == TransferReason::Program(fund) =>
+                    {
+                        amount.0
+                    }
+                    _ => 0,
+                };
+                events.iter().map(amount).sum::<i128>()
+            };
+            events.iter().any(|it| it.0 != fund && paid_to(it.0) < 0)
+        };
         let mut funds = self.snapshot.programs.iter().filter(|it| it.1.is_fund());
-        let stands = sender_may && !funds.any(|(id, _)| owes(*id) && gains(*id));
+        let stands = sender_may && !funds.any(|(id, _)| owes(*id) && takes(*id));
         let outcome = outcome.and_then(|it| {
             need(stands, Reject::OwesWithdrawal).map(|()| it).map_err(Revert::Refused)
         });

@@ -61,24 +61,6 @@ impl Engine {
         self.block.is_waterfall_due = self.venue.fund.is_behind;
     }
 
-    /// Whether each of an account's positions is in a market that is open on a trusted mark.
-    pub fn can_close_positions(&self, account: AccountId) -> bool {
-        let mut held = self.stake_ids(account).filter(|&id| self.position(id).lots != 0);
-        held.all(|id| self.live_mark(self.key_of(id).1).is_some())
-    }
-
-    /// Whether the limits let anyone take over a part of an account's positions, with most of that part's equity.
-    pub fn can_hand_positions_over(&self, account: AccountId) -> bool {
-        let mut margin = Atoms::ZERO;
-        let is_within_limits = self.stake_ids(account).all(|id| {
-            let (market, lots) = (self.market_row(self.key_of(id).1), self.position(id).lots.abs());
-            margin += self.reach_of(id).initial(market, lots);
-            market.allows(lots)
-        });
-        let equity = self.account(account).map_or(0, |it| it.equity.0.max(0));
-        is_within_limits && 8 * margin.0 <= 7 * equity
-    }
-
     /// The mark of a market that is open, if it is trusted.
     pub fn live_mark(&self, id: MarketId) -> Option<Ticks> {
         let market = self.market_row(id);

@@ -19,6 +19,7 @@ mod direct;
 mod doomed_turns;
 mod dooms;
 mod entry;
+mod exits;
 mod family_caps;
 mod firm_limits;
 mod fund;

@@ -92,6 +92,12 @@ impl Controls {
         }
     }
 
+    /// A program's orders pay gas and are not counted, so they would get round such a ceiling.
+    #[inline]
+    pub fn has_ceiling_on_operations(&self, account: AccountId) -> bool {
+        self.ceilings(account).ops_per_block_max.is_some()
+    }
+
     /// Refuses an account whose status is this one, or stricter.
     #[inline(always)]
     pub fn check_milder(&self, account: AccountId, than: AccountStatus) -> Result<(), Reject> {

@@ -149,8 +149,15 @@ fn the_operator_cancels_orders_and_lowers_limits_in_sub_accounts_too() {
     venue.accepts(OPERATOR, admin(Admin::CancelOrders { account: ALICE, market: Some(MARKET) }));
     assert_eq!([ALICE, SUB, BOB].map(|it| venue.account(it).open_orders), [0, 0, 3]);
     venue.refuses(ALICE, Op::OpenSubAccount("another".into()), AccountRestricted);
-    let trading = probe::call(program, &[], Grant { spend: Atoms::ZERO, trade: true });
-    venue.refuses(SUB, Op::Call(trading.into()), AccountRestricted);
+    // Leaving a fund in kind takes that grant, and places no order.
+    let outcomes = [vec![], vec![probe::orders(SUB, &[sale(3, false, None)])]].map(|script| {
+        let call = probe::call(program, &script, Grant { spend: Atoms::ZERO, trade: true });
+        venue.pass(1);
+        venue.accepts(SUB, Op::Call(call.into()));
+        venue.pass(20);
+        venue.feed.receipts().last().unwrap().outcome.clone().err()
+    });
+    assert_eq!(outcomes, [None, Some(Revert::Refused(AccountRestricted))]);
 }
 
 #[test]

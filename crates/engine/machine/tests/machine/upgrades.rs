@@ -1,6 +1,10 @@
 //! New code takes effect only after everyone could leave, and together with its migration.
 
-use crate::{operators::add, restores::reloaded, venue::*};
+use crate::{
+    operators::{add, under},
+    restores::reloaded,
+    venue::*,
+};
 use kestrel_examples::{compute, output, probe::*};
 use kestrel_types::*;
 
@@ -111,6 +115,91 @@ fn an_upgrades_delay_stands_still_for_a_restricted_user_but_for_no_stranger() {
     venue.accepts(AccountId::VENUE, set_status(BOB, AccountStatus::Active));
     venue.seconds(7);
     assert_eq!(venue.ownership(program).upgrades, 1);
+}
+
+/// Has the probe keep the rows of a fund, with this holder.
+fn make_a_fund(venue: &mut Venue, program: AccountId, holder: AccountId) {
+    let balance = [&[abi::fund::BALANCES_TAG][..], &holder.0.to_le_bytes()].concat();
+    let rows = [set(&[abi::fund::CHARTER_TAG], &[1]), set(&balance, &5_i128.to_le_bytes())];
+    venue.queue_script(ALICE, program, &rows);
+    venue.settle();
+}
+
+/// Has an account owe the venue all that it can, since it has withdrawn a deposit that bounces.
+fn make_owe(venue: &mut Venue, account: AccountId) {
+    venue.accepts(AccountId::VENUE, under("wire", Funds::Deposit { account, amount: FUNDS }));
+    match account {
+        BOB => venue.accepts(BOB, Op::Withdraw((FUNDS + FUNDS).into())),
+        _ => venue.queue_script(ALICE, account, &[take(account, FUNDS + FUNDS)]),
+    }
+    venue.seconds(2);
+    venue.accepts(AccountId::VENUE, under("undo", Funds::ReverseDeposit("wire".parse().unwrap())));
+}
+
+#[test]
+fn an_upgrade_waits_for_every_holder_that_the_venue_keeps_in_but_for_none_that_keeps_itself_in() {
+    let ceiling = |most| {
+        let ceilings = SomeAccountLimits { open_orders_max: None, ops_per_block_max: Some(most) };
+        admin(Admin::SetAccountCeilings { account: BOB, ceilings })
+    };
+    let cases = ["no calls", "owes", "paused", "fund owes", "few calls", "kill switch", "stranger"];
+    let waits = cases.map(|case| {
+        let (mut venue, fund) = sandbox();
+        let other = venue.deploy(deploy(&[]));
+        make_a_fund(&mut venue, fund, if case == "paused" { other } else { BOB });
+        let pause = admin(Admin::PauseProgram { program: other, paused: true });
+        match case {
+            "no calls" => venue.accepts(AccountId::VENUE, ceiling(0)),
+            "few calls" => venue.accepts(AccountId::VENUE, ceiling(1)),
+            "owes" => make_owe(&mut venue, BOB),
+            "fund owes" => make_owe(&mut venue, fund),
+            "kill switch" => venue.accepts(BOB, Op::kill_switch(None, true)),
+            _ => venue.accepts(AccountId::VENUE, pause),
+        }
+        venue.announce(fund, idle_code(MIGRATE));
+        venue.seconds(7);
+        venue.ownership(fund).upgrades == 0
+    });
+    assert_eq!(waits, [true, true, true, true, false, false, false]);
+}
+
+#[test]
+fn an_upgrade_waits_while_only_a_loan_covers_the_margin_of_a_funds_positions() {
+    // The position needs half of the equity as margin.
+    let lots = FUNDS.0 as u64 / 10_000;
+    let waits = [FUNDS.0 / 4, FUNDS.0 / 2].map(|debt| {
+        let (mut venue, fund) = sandbox();
+        make_a_fund(&mut venue, fund, BOB);
+        let lenders = [&[abi::fund::LENDERS_TAG][..], &abi::fund::MAGIC].concat();
+        let (lender, count) = (CAROL.0.to_le_bytes(), 1_u32.to_le_bytes());
+        venue.send(BOB, [limit(1, Side::Sell, MARK, lots)]);
+        let script = [
+            set(&lenders, &[count, lender].concat()),
+            set(&[&lenders[..], &lender].concat(), &debt.to_le_bytes()),
+            orders(fund, &[immediate(Side::Buy, MARK, lots)]),
+        ];
+        venue.queue_script(ALICE, fund, &script);
+        venue.settle();
+        assert_eq!(venue.position(fund), lots as i64);
+        venue.announce(fund, idle_code(MIGRATE));
+        venue.seconds(7);
+        venue.ownership(fund).upgrades == 0
+    });
+    assert_eq!(waits, [false, true]);
+}
+
+#[test]
+fn a_fund_that_owes_the_venue_takes_no_deposit_but_can_be_paid_by_another_program() {
+    let (mut venue, fund) = sandbox();
+    let vault = venue.deploy(deploy(&[]));
+    make_a_fund(&mut venue, fund, BOB);
+    make_owe(&mut venue, fund);
+    let (amount, grant) = (Atoms(100), Grant { spend: Atoms(100), trade: false });
+    let reverts = [(fund, BOB), (vault, vault)].map(|(program, payer)| {
+        venue.queue(BOB, call(program, &[take(payer, amount), pay(fund, amount)], grant));
+        venue.settle().pop().unwrap().outcome.err()
+    });
+    assert_eq!(reverts, [Some(Revert::Refused(Reject::OwesWithdrawal)), None]);
 }
 
 #[test]

@@ -188,12 +188,13 @@ impl Exchange {
         self.market_ids().into_iter().all(|id| self.stake(who, id).lots == 0 || self.is_live(id))
     }
 
-    pub fn can_hand_all_over(&self, who: AccountId) -> bool {
+    pub fn can_hand_all_over(&self, who: AccountId, borrowed: i128) -> bool {
         let mut wallet = self.account(who).wallet.clone();
         self.market_ids().into_iter().for_each(|id| wallet.stake_mut(id).open = [0; 2]);
         let health = wallet.health(Pool::Cross, &self.markets);
         let fits = |id| self.market(id).allows_position(self.stake(who, id).lots.abs());
-        self.market_ids().into_iter().all(fits) && 8 * health.initial <= 7 * health.equity.max(0)
+        self.market_ids().into_iter().all(fits)
+            && 8 * health.initial <= 7 * health.equity.saturating_sub(borrowed).max(0)
     }
 
     fn plausible(&self, id: MarketId) -> [Ticks; 2] {
