@@ -204,7 +204,7 @@ fn kind_of(event: &Event, next: Option<&Event>, is_requeued: bool) -> Option<&'s
         }
         Transfer { .. } | Moved(_) | Balance(_) | Custody(_) | CustodyStep(_) => return None,
         Unrecovered(_) | Administered(_) | Lineup(_) | Memo(_) | Proposed(_) => return None,
-        Approved(_) | ProgramChanged(_) | Recovery(_) | Closing(_) | Named(_) => return None,
+        Approved(_) | ProgramChanged(_) | Recovery(_) | Closing(_) => return None,
     })
 }
 
