@@ -206,7 +206,7 @@ impl Op {
         use {Purpose::*, Senders::*};
         let (purpose, senders, target) = match self {
             Self::Place { order, .. } if order.reduce_only => (Other, OwnerOrTrader, None),
-            Self::Quote(ladder) if ladder.levels() == 0 => (Other, OwnerOrTrader, None),
+            Self::Quote(ladder) if ladder.levels() == 0 => (Cancels, OwnerOrTrader, None),
             Self::Place { .. } | Self::Quote(_) => (AddsRisk, OwnerOrTrader, None),
             Self::Replace { order, .. } => (AddsRisk, OwnerOrTrader, Some(order)),
             Self::Modify(modify) | Self::Supersede(modify) => {
@@ -265,5 +265,21 @@ impl Op {
             },
         };
         OpClass { purpose, senders, target }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientOrderId, Ladder, Level, Lots, MarketId, Ticks};
+
+    #[test]
+    fn a_ladder_is_a_cancel_if_it_is_empty() {
+        let level = Level { price: Ticks(1), lots: Lots(1) };
+        for (bids, expected) in [(vec![], Precedence::Urgent), (vec![level], Precedence::Usual)] {
+            let ladder =
+                Ladder { market: MarketId(0), first_id: ClientOrderId(0), bids, asks: Vec::new() };
+            assert_eq!(Precedence::of(&[Op::Quote(ladder.into())], None), expected);
+        }
     }
 }

@@ -410,6 +410,11 @@ impl Consensus {
         leading.map_or(Ok(()), |leading| leading.sequencer.forward(requests))
     }
 
+    /// Gives back the forwards that it has yet to log, oldest first, so that others can pass them.
+    pub fn recall_forwards(&mut self) -> Vec<Packed<Request>> {
+        self.leading.as_mut().map(|leading| leading.sequencer.recall()).unwrap_or_default()
+    }
+
     /// Whether to go on reading forwards. It turns false once the links to a majority are full, and well
     /// before any would overflow.
     pub fn has_room(&self) -> bool {

@@ -102,6 +102,11 @@ impl Sequencer {
         Ok(())
     }
 
+    /// Gives back the forwards that it has yet to log, oldest first.
+    pub(crate) fn recall(&mut self) -> Vec<Packed<Request>> {
+        self.waiting.recall().into()
+    }
+
     /// The open boundary and the terms of its trial, if that starts now.
     pub fn open_trial(
         &mut self,

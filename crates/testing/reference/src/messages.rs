@@ -37,6 +37,8 @@ const OMITTED: &[&str] = &[
     "Happenings",
     "Orders",
     "Stories",
+    "Naming",
+    "Names",
     "TraceReader",
     "CallTrace",
     "Among",

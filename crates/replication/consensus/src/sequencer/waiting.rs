@@ -40,6 +40,11 @@ impl Waiting {
         Some(forward)
     }
 
+    /// Gives up all forwards, oldest first, and the closes' places among them.
+    pub fn recall(&mut self) -> VecDeque<Packed<Request>> {
+        std::mem::take(self).forwards
+    }
+
     /// Puts a close behind all that has come. False if too many wait already.
     pub fn push_close(&mut self) -> bool {
         let has_room = self.closes.len() < CLOSES_MAX;

@@ -70,12 +70,20 @@ impl Admission {
     }
 
     /// Begins or ends a head start. What waits is then sorted again, by the other rule.
-    pub fn hold(&mut self, holds: bool, rules: Rules) {
+    ///
+    /// `recall` gives back what has been admitted and not logged. If a leader has kept its term through the outage,
+    /// takers wait there.
+    pub fn hold(&mut self, holds: bool, rules: Rules, recall: impl FnOnce() -> Vec<Forward>) {
         // Rules without leases have nothing to wait for.
         let holds = holds && rules.serves_makers();
         self.rules = rules;
         if holds != self.held.is_some() && (!holds || self.urgent.is_empty()) {
             self.held = holds.then(BTreeSet::new);
+            for forward in holds.then(recall).into_iter().flatten().rev() {
+                self.waiting_bytes += forward.size();
+                self.unexecuted_bytes = self.unexecuted_bytes.saturating_sub(forward.size());
+                self.waiting.push_front(forward);
+            }
             if self.urgent.is_empty() {
                 self.unsorted = self.first;
                 self.stays_in.clear();
@@ -306,16 +314,37 @@ mod tests {
         assert_eq!(logged(Rules::NEWEST), [vec![2, 3], vec![1, 0]]);
     }
 
+    #[test]
+    fn a_head_start_also_holds_what_was_admitted_and_not_logged() {
+        let forward = |account, seq, is_cancel| {
+            let requests = [&request(account, seq, is_cancel)].into_iter().collect();
+            Forward { term: 1, requests, arrived: Duration::ZERO }
+        };
+        let mut admission = Admission::default();
+        admission.lead(Some(1));
+        admission.push(forward(1, 2, true));
+        admission.push(forward(2, 3, true));
+        let logged = [true, false].map(|holds| {
+            admission
+                .hold(holds, Rules::NEWEST, || vec![forward(1, 0, false), forward(3, 1, false)]);
+            let forwards = Vec::from_iter(std::iter::from_fn(|| admission.pop()));
+            Vec::from_iter(
+                forwards.iter().flat_map(|it| it.requests.iter()).map(|it| it.unwrap().id.seq),
+            )
+        });
+        assert_eq!((logged, admission.waiting_bytes), ([vec![3], vec![0, 1, 2]], 0));
+    }
+
     fn in_and_after_head_start(rules: Rules, requests: &[Request]) -> [Vec<u64>; 2] {
         let mut admission = Admission::default();
         admission.lead(Some(2));
-        admission.hold(true, rules);
+        admission.hold(true, rules, Vec::new);
         for (term, requests) in [(1, &[request(2, 9, false)][..]), (2, requests)] {
             let requests = requests.iter().collect();
             admission.push(Forward { term, requests, arrived: Duration::ZERO });
         }
         let logged = [true, false].map(|holds| {
-            admission.hold(holds, rules);
+            admission.hold(holds, rules, Vec::new);
             let forwards = Vec::from_iter(std::iter::from_fn(|| admission.pop()));
             let own = forwards.iter().filter(|it| it.term == 2).flat_map(|it| it.requests.iter());
             Vec::from_iter(own.map(|it| it.unwrap().id.seq))
