@@ -36,7 +36,7 @@ impl Signed {
     /// None if it is signed as an order is. Such a signature covers neither the request's nonce nor a
     /// `vaultAddress`, so those must add nothing.
     pub(super) fn typed_reading(&self) -> Result<Option<Reading>> {
-        let name = match &*self.kind()? {
+        let name = match self.kind()? {
             "withdraw3" => "Withdraw",
             "usdSend" => "UsdSend",
             "approveAgent" => "ApproveAgent",
