@@ -27,16 +27,21 @@ fn boundaries(from: Boundary, to: Boundary) -> u32 {
 
 /// The boundary at which a replica stood best against its rival, and when that was.
 #[derive(Default)]
-pub(crate) struct Ground(Option<(Boundary, Duration)>);
+pub(crate) struct Ground {
+    best: Option<(Boundary, Duration)>,
+    is_lost: bool,
+}
 
 impl Ground {
+    /// Once it is, it stays so.
     pub fn is_lost(&mut self, reached: Boundary, Rival(pace): Rival, now: Duration) -> bool {
-        let (best, then) = *self.0.get_or_insert((reached, now));
+        let (best, then) = *self.best.get_or_insert((reached, now));
         let loss = now.saturating_sub(then + pace * boundaries(best, reached));
         if loss.is_zero() {
-            self.0 = Some((reached, now));
+            self.best = Some((reached, now));
         }
-        loss > LOSS_MAX
+        self.is_lost |= loss > LOSS_MAX;
+        self.is_lost
     }
 }
 
@@ -51,6 +56,13 @@ pub(crate) struct Chase {
 }
 
 impl Chase {
+    /// Hears how taking changes went. After a start, that was tried before the first seal.
+    pub fn took_changes(&mut self, ground: Ground) {
+        if ground.is_lost {
+            (self.executes, self.start, self.ground) = (false, ground.best, ground);
+        }
+    }
+
     /// Decides at a seal, by whether a peer and the replica's own log are far ahead of it.
     pub fn takes_changes(
         &mut self,
@@ -67,7 +79,8 @@ impl Chase {
         } else if self.ground.is_lost(sealed, self.rival, now) {
             let rival = Rival(LIVE.min((now - then) / boundaries(first, sealed).max(1)));
             let start = Some((sealed, now));
-            *self = Self { executes: !self.executes, ground: Ground(start), rival, start };
+            let ground = Ground { best: start, is_lost: false };
+            *self = Self { executes: !self.executes, ground, rival, start };
         }
         peer && !self.executes
     }
@@ -93,6 +106,16 @@ mod tests {
     fn a_replica_catches_up_if_either_way_gains_ground() {
         assert_eq!(seconds_to_level(200, 900), Some(8));
         assert_eq!(seconds_to_level(2_000, 200), Some(16));
+    }
+
+    #[test]
+    fn changes_that_lost_ground_before_the_first_seal_are_not_taken_again() {
+        let (mut chase, mut ground, at) =
+            (Chase::default(), Ground::default(), Duration::from_secs);
+        let lost_at = (0..20).find(|it| ground.is_lost(Boundary(*it), chase.rival, at(2 * it)));
+        assert_eq!(lost_at, Some(4));
+        chase.took_changes(ground);
+        assert!(!chase.takes_changes(Boundary(5), [true; 2], at(8)));
     }
 
     #[test]

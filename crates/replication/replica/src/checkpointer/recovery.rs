@@ -13,8 +13,8 @@
 
 use super::{Checkpointer, position_at, read_ahead::ReadAhead, securing::Secured};
 use crate::{
-    Result, archivist::ToArchivist, board::last_block, executor::ToExecutor, monitor::ToMonitor,
-    peer::*, publisher::ToPublisher, stage::*,
+    Result, archivist::ToArchivist, board::last_block, chase::Ground, executor::ToExecutor,
+    monitor::ToMonitor, peer::*, publisher::ToPublisher, stage::*,
 };
 use kestrel_checkpoint::*;
 use kestrel_log::LogEntry;
@@ -73,7 +73,7 @@ pub(super) struct Recovering {
     pub setbacks: u32,
     /// Where the archive ends, and since when it has been awaited there.
     pub archive_wait: Option<(BlockId, Duration)>,
-    pub ground: crate::chase::Ground,
+    pub ground: Ground,
 }
 
 /// Builds the machine that a checkpoint holds, and checks its hash.
@@ -146,6 +146,7 @@ impl Checkpointer {
                 // If the log starts after the checkpoint, a restart would need the peers again.
                 self.sync_archive(tip, world);
                 world.send(ToArchivist::Prefetch(Boundary(0)));
+                world.send(ToExecutor::TookChanges(state.ground));
                 world.send(ToExecutor::Machine(machine, Box::new(position)));
                 return Ok(AGAIN);
             }
@@ -213,12 +214,12 @@ impl Checkpointer {
         if state.machine.is_none() {
             return if !cut_off || on_offer || lends { Move::Load } else { Move::Wait };
         }
-        if !cut_off && archived_before <= last_block(Boundary(tip.0 + 1)) {
+        if self.is_outrun(&mut state.ground, now) {
+            tracing::info!("executing its log, since taking a peer's changes loses ground");
+        } else if !cut_off && archived_before <= last_block(Boundary(tip.0 + 1)) {
             state.archive_wait.take_if(|(end, _)| *end != archived_before);
             let (_, since) = *state.archive_wait.get_or_insert((archived_before, now));
-            let rival = self.board.executing.get().rival;
-            let pays = !state.ground.is_lost(tip, rival, now) && now < since + ARCHIVE_PATIENCE;
-            if let Some(boundary) = runs_to.filter(|_| pays) {
+            if let Some(boundary) = runs_to.filter(|_| now < since + ARCHIVE_PATIENCE) {
                 return Move::Prefetch(boundary);
             }
         } else if lends && (gave_up || !on_offer) {
@@ -234,6 +235,16 @@ impl Checkpointer {
             return Move::Ask(Ask::State(request));
         }
         state.machine.take_if(|_| !cut_off).map_or(Move::Wait, Move::Finish)
+    }
+
+    /// Whether taking changes has lost ground, while the log could be executed instead.
+    fn is_outrun(&self, ground: &mut Ground, now: Duration) -> bool {
+        let (tip, log_start) = (self.store.tip(), self.board.ordering.get().log_start.0);
+        if position_at(tip).is_ok_and(|it| it.index >= log_start) {
+            return ground.is_lost(tip.boundary, self.board.executing.get().rival, now);
+        }
+        *ground = Ground::default();
+        false
     }
 
     fn offers(&self, cut_off: bool, now: Duration) -> Offers {
@@ -303,7 +314,8 @@ impl Checkpointer {
                 }
                 Progress::Stuck => self.asker.drop_source(world.elapsed()),
                 Progress::Done(()) => {
-                    let next = self.ask_ahead(world);
+                    let is_outrun = self.is_outrun(&mut state.ground, world.elapsed());
+                    let next = if is_outrun { None } else { self.ask_ahead(world) };
                     let machine = state.machine.as_mut().expect("runs are fetched for a machine");
                     if self.adopt(machine, world)? {
                         if self.damaged.is_none() {
@@ -438,6 +450,23 @@ mod tests {
             let (now, number) = (Duration::from_secs(*second), BlockNumber(*second));
             notes.post(|it| it.0.insert(NodeId(2), (now, note.clone())));
             archiving.post(|it| it.confirmed_end = BlockId { number, ..BlockId::FIRST });
+            matches!(checkpointer.next_move(&mut state, 0, now), Move::Finish(_))
+        });
+        assert_eq!(executes_at, Some(7));
+    }
+
+    #[test]
+    fn changes_that_come_slower_than_they_are_made_are_not_taken_for_ever() {
+        let board = Board::default();
+        let (mut checkpointer, machine) = (empty(&board), Some(Box::new(Machine::new())));
+        let (notes, saved) = (board.notes.take_pen(), Boundary(50));
+        board.archiving.take_pen().post(|it| it.confirmed_end = after(50));
+        board.ordering.take_pen().post(|it| it.committed = after(50).number);
+        let note = Note { saved, agreed: saved, ..Note::default() };
+        let mut state = Recovering { machine, ..<_>::default() };
+        let executes_at = (1..8).find(|second| {
+            let now = Duration::from_secs(*second);
+            notes.post(|it| it.0.insert(NodeId(2), (now, note.clone())));
             matches!(checkpointer.next_move(&mut state, 0, now), Move::Finish(_))
         });
         assert_eq!(executes_at, Some(7));

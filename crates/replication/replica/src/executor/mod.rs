@@ -42,6 +42,8 @@ const CLOSES_APART_MAX: Duration = Duration::from_millis(BLOCK_MS + 5);
 const PAUSE: Duration = Duration::from_millis(2);
 
 pub(crate) enum ToExecutor {
+    /// How the checkpointer fared with its peers' changes.
+    TookChanges(crate::chase::Ground),
     /// A machine that stands at a seal, or is empty, and the log's position there.
     Machine(Box<Machine>, Box<Position>),
     /// Answers [`crate::orderer::ToOrderer::Want`] for this index.
@@ -370,6 +372,7 @@ impl Logic for Executor {
     fn handle(&mut self, mail: ToExecutor, world: &mut dyn World) -> Result<()> {
         match mail {
             ToExecutor::Machine(machine, position) => self.start(machine, *position, world),
+            ToExecutor::TookChanges(ground) => self.chase.took_changes(ground),
             ToExecutor::Committed(from, batch) => {
                 if let Some(running) = &mut self.running
                     && running.intake.take(from, batch, world)
