@@ -25,6 +25,10 @@ const STRAIN: Duration = Duration::from_secs(1);
 /// what it was when the leader changed.
 const GRACE: Duration = Duration::from_secs(5);
 const GRACE_WINDOWS: u64 = 4;
+/// Under overload, a new leader is sent the queue this many times as fast as that was admitted.
+const RESEND_PACE: u32 = 4;
+/// The longest time between two of a shard's turns.
+const RESEND_STEP: Duration = Duration::from_millis(20);
 /// A shard that has not been ticked for this long was frozen. Its backlog gets the same grace.
 const PAUSE_MIN: Duration = Duration::from_millis(700);
 /// The work that keeps the venue busy, beyond what is on its way there and back: a block that fills, one
@@ -37,6 +41,8 @@ const WAY_MAX: Duration = Duration::from_millis(200);
 /// In a flood, each of so many tenths has brought half as much again as the venue's best.
 const FLOOD_TENTHS: usize = 3;
 const FLOOD_FLOOR_DIVISOR: u64 = 10;
+/// After a flood the floor rises by this fraction in each tenth, since it may be only refusals that have ended it.
+const FLOOR_RISE_DIVISOR: u64 = 20;
 /// A lag of this much that outlasts as much time is a queue, unless nothing is answered.
 const QUEUE: Duration = Duration::from_millis(400);
 
@@ -60,9 +66,12 @@ pub(super) struct Admission {
     /// The same for those that have arrived.
     offered: [u64; FLOOD_TENTHS + 1],
     flood_end: Duration,
+    queue_end: Duration,
     /// The best fifth of the flood. A window that followed only the last seconds would feed on its own
-    /// effect, and shrink without end while answers are slow for another reason than the queue.
+    /// effect, and shrink without end while answers are slow for another reason than the queue. So it does that only
+    /// while the leader tells of a queue.
     flood_fifth: u64,
+    lowered_floor: Option<u64>,
     /// The shortest wait under this leader.
     least_wait: Option<Duration>,
     tenth_end: Duration,
@@ -73,8 +82,10 @@ pub(super) struct Admission {
     strain_end: [Duration; 2],
     grace_end: Duration,
     grace_window: u64,
-    /// Whether requests were being refused when the last leader was last heard.
+    /// Whether there were refusals or a flood when the last leader was last heard.
     was_overloaded: bool,
+    /// When the leader changed under overload, and when the oldest request had then been admitted.
+    resending: Option<(Duration, Duration)>,
     /// Since when the leader's lag has been [`QUEUE`] or more.
     lags_since: Option<Duration>,
     ticked_at: Option<Duration>,
@@ -110,7 +121,7 @@ impl Admission {
 
     /// Notes that there has been a leader until now. Its lag tells nothing, since refusing keeps that short.
     pub fn was_led(&mut self, now: Duration) {
-        self.was_overloaded = self.is_refusing(now);
+        self.was_overloaded = self.is_refusing(now) || now < self.flood_end;
     }
 
     /// Takes the lag that the leader reports from now on.
@@ -118,35 +129,42 @@ impl Admission {
         self.lags_since = (lag >= QUEUE).then(|| self.lags_since.unwrap_or(now));
     }
 
-    pub fn leader_changed(&mut self, settings: &Settings, now: Duration) {
+    /// Takes the time at which the oldest request in flight was admitted.
+    pub fn leader_changed(&mut self, settings: &Settings, now: Duration, oldest: Duration) {
         self.least_wait = None;
+        self.resending = self.was_overloaded.then_some((now, oldest));
         // A wider window would let the whole flood in.
         if self.was_overloaded {
             return;
         }
         let earlier = if now < self.grace_end { self.grace_window } else { 0 };
-        self.grace_window = earlier.max(self.usual_window(settings, now) * GRACE_WINDOWS);
+        self.grace_window = earlier.max(self.usual_window(settings) * GRACE_WINDOWS);
         self.grace_end = now + GRACE;
     }
 
-    fn floor(&self, settings: &Settings, now: Duration) -> u64 {
-        let usual = settings.window_ops_min;
-        match now < self.flood_end {
-            true => (3 * self.flood_fifth).clamp(usual / FLOOD_FLOOR_DIVISOR, usual),
-            false => usual,
-        }
+    /// Requests that were admitted later must not be forwarded yet. If each thread sent its whole queue to a new
+    /// leader at once, the last thread's oldest requests would wait for all of the others' once more.
+    pub fn forwards_through(&self, now: Duration) -> Duration {
+        let paced =
+            |(since, oldest)| oldest + RESEND_PACE * (now.saturating_sub(since) + RESEND_STEP);
+        self.resending.map_or(Duration::MAX, paced)
     }
 
-    fn strained_window(&self, settings: &Settings, now: Duration) -> u64 {
+    fn floor(&self, settings: &Settings) -> u64 {
+        let usual = settings.window_ops_min;
+        self.lowered_floor.map_or(usual, |it| it.clamp(usual / FLOOD_FLOOR_DIVISOR, usual))
+    }
+
+    fn strained_window(&self, settings: &Settings) -> u64 {
         // The best second may be one from before the overload, when the venue had less to do.
         let last_half: u64 = self.finished[1..=5].iter().sum();
         let busy = self.best_second.max(2 * last_half) * (BUSY + self.way()).as_millis() as u64;
-        (self.floor(settings, now) / 2).max(busy / 1_000)
+        (self.floor(settings) / 2).max(busy / 1_000)
     }
 
-    fn usual_window(&self, settings: &Settings, now: Duration) -> u64 {
+    fn usual_window(&self, settings: &Settings) -> u64 {
         // Only a backlog shows how fast the venue can be, and it may not have lasted a second yet.
-        self.floor(settings, now).max(self.best_second).max(3 * self.best_fifth)
+        self.floor(settings).max(self.best_second).max(3 * self.best_fifth)
     }
 
     /// When its last pause ended.
@@ -157,24 +175,43 @@ impl Admission {
     pub fn tick(&mut self, settings: &Settings, now: Duration) {
         (self.woke_at, self.ticked_at) = (self.woke_at(now), Some(now));
         let best = |tenths| self.finished.windows(tenths).map(|it| it.iter().sum()).max();
-        (self.best_second, self.best_fifth) = (best(10).unwrap_or(0), best(2).unwrap_or(0));
+        self.best_second = best(10).unwrap_or(0);
+        // Behind a queue answers come in bursts, which show nothing of the venue's speed.
+        self.best_fifth =
+            if now < self.queue_end { self.best_second / 5 } else { best(2).unwrap_or(0) };
         if now >= self.tenth_end {
             self.finished.rotate_right(1);
             self.finished[0] = 0;
             self.offered.rotate_right(1);
             self.offered[0] = 0;
             self.tenth_end = (self.tenth_end + TENTH).max(now + TENTH / 2);
-            // A stall brings no more than usual, and a burst is over within a tenth.
-            let much = (self.pace() * 3 / 2).max(settings.window_ops_min) / 10;
-            let earlier = if now < self.flood_end { self.flood_fifth } else { 0 };
-            self.flood_fifth = earlier.max(self.best_fifth);
-            let is_far_too_much = self.offered[1..].iter().all(|ops| *ops > much);
-            let is_queued =
-                self.finished[1] > 0 && self.lags_since.is_some_and(|at| now >= at + QUEUE);
-            if is_far_too_much || is_queued {
-                self.flood_end = now + STRAIN;
-            }
+            self.look_for_flood(settings, now);
         }
+    }
+
+    fn look_for_flood(&mut self, settings: &Settings, now: Duration) {
+        // A stall brings no more than usual, and a burst is over within a tenth.
+        let much = (self.pace() * 3 / 2).max(settings.window_ops_min) / 10;
+        let is_far_too_much = self.offered[1..].iter().all(|ops| *ops > much);
+        let is_queued = (self.finished[1] > 0 || now < self.queue_end)
+            && self.lags_since.is_some_and(|at| now >= at + QUEUE);
+        let earlier = if now < self.flood_end && !is_queued { self.flood_fifth } else { 0 };
+        self.flood_fifth = earlier.max(self.best_fifth);
+        if is_queued {
+            self.queue_end = now + STRAIN;
+        }
+        if is_far_too_much || is_queued {
+            self.flood_end = now + STRAIN;
+        }
+        // That is no backlog of a new leader's.
+        if is_far_too_much && is_queued {
+            self.grace_end = now;
+        }
+        let floor = self.floor(settings);
+        self.lowered_floor = match now < self.flood_end {
+            true => Some(3 * self.flood_fifth),
+            false => self.lowered_floor.map(|_| floor + floor.div_ceil(FLOOR_RISE_DIVISOR)),
+        };
     }
 
     /// Whether it has lately refused anything.
@@ -192,9 +229,9 @@ impl Admission {
         let grace = if now < self.grace_end { self.grace_window } else { 0 };
         let has_woken = self.woke_at(now).is_some_and(|at| now < at + GRACE);
         let window = grace.max(match (has_woken, is_strained) {
-            (true, _) => GRACE_WINDOWS * self.usual_window(settings, now),
-            (_, true) => self.strained_window(settings, now),
-            _ => self.usual_window(settings, now),
+            (true, _) => GRACE_WINDOWS * self.usual_window(settings),
+            (_, true) => self.strained_window(settings),
+            _ => self.usual_window(settings),
         });
         let has_room = load.ops < window || load.ops_if_all_alike <= window;
         if !has_room {

@@ -163,10 +163,13 @@ impl InFlight {
         self.flights.range(..sent as usize).flatten().count() as u64
     }
 
-    /// The next requests to forward. From now on they cannot be refused.
-    pub fn next_forward(&mut self) -> Option<Packed<Request>> {
+    /// The next requests to forward, of those admitted by then. From now on they cannot be refused.
+    pub fn next_forward(&mut self, admitted_by: Duration) -> Option<Packed<Request>> {
         let mut packer = Packer::default();
         for flight in self.flights.range_mut((self.unsent - self.first) as usize..) {
+            if flight.as_ref().is_some_and(|it| it.admitted > admitted_by) {
+                break;
+            }
             self.unsent += 1;
             if let Some(flight) = flight {
                 flight.exposed = true;

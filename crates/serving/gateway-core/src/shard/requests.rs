@@ -231,7 +231,8 @@ impl Shard {
         if route.epoch != old.epoch {
             self.stats.counters.resent += self.in_flight.rewind();
             if old.epoch > 0 {
-                self.admission.leader_changed(&self.settings, self.now);
+                let oldest = self.in_flight.oldest_load().map_or(self.now, |it| it.admitted);
+                self.admission.leader_changed(&self.settings, self.now, oldest);
             }
         }
         if route.leadership == Leadership::NoMajority && old.leadership != route.leadership {
@@ -262,7 +263,8 @@ impl Shard {
         if self.route.leadership != Leadership::Led {
             return;
         }
-        while let Some(requests) = self.in_flight.next_forward() {
+        let admitted_by = self.admission.forwards_through(self.now);
+        while let Some(requests) = self.in_flight.next_forward(admitted_by) {
             self.to_uplink.push(ToUplink::Forward { epoch: self.route.epoch, requests });
         }
     }

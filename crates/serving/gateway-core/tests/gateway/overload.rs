@@ -97,3 +97,53 @@ fn quiet_client_passes_a_flood_from(accounts: &[u32]) {
     rig.run_ms(500);
     assert!(rig.users[quiet].fates().is_empty(), "the quiet client was refused");
 }
+
+/// A gateway sees a full link as lag only from 300 ms on, so its own refusals soon end that.
+#[test]
+fn the_queue_on_a_full_link_does_not_come_back_whenever_it_has_got_short() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 4_000, ..Settings::default() });
+    rig.activate(Rules::NEWEST);
+    let user = rig.log_on(2, 0, Updates::AnswersOnly);
+    rig.capacity = 5;
+    let waits_ms = Vec::from_iter((0..3_000).map(|_| {
+        (0..12).for_each(|_| _ = rig.submit(user, order()));
+        let wait_ms = 2 * rig.venue.queue.len() as u32;
+        rig.replicas.get_mut(&NODES[0]).unwrap().lag_ms = wait_ms.saturating_sub(300);
+        rig.run_ms(10);
+        wait_ms
+    }));
+    let (shortest, longest) = (waits_ms[500..].iter().min(), waits_ms[500..].iter().max());
+    assert!(shortest > Some(&0) && longest < Some(&1_100), "from {shortest:?} to {longest:?} ms");
+}
+
+#[test]
+fn a_flood_that_begins_right_after_a_change_of_leader_does_not_get_its_room() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 2_000, ..Settings::default() });
+    rig.activate(Rules::NEWEST);
+    let user = rig.log_on(2, 0, Updates::AnswersOnly);
+    rig.capacity = 20;
+    rig.elect(Some(NODES[1]));
+    for _ in 0..400 {
+        (0..40).for_each(|_| _ = rig.submit(user, order()));
+        let wait_ms = rig.venue.queue.len() as u32 / 2;
+        rig.replicas.get_mut(&NODES[1]).unwrap().lag_ms = wait_ms;
+        rig.run_ms(10);
+        assert!(wait_ms < 1_200, "{wait_ms} ms wait");
+    }
+}
+
+/// All threads and gateways do so, which keeps their requests in the order of their ages.
+#[test]
+fn under_overload_a_new_leader_is_sent_the_queue_at_four_times_the_pace_at_which_it_came() {
+    let (mut rig, user) = stuck();
+    for _ in 0..21 {
+        rig.users[user].session.submit(&vec![order(); 100], None, ());
+        rig.run_ms(100);
+    }
+    rig.elect(Some(NODES[1]));
+    let sent = [(); 3].map(|()| {
+        rig.run_ms(250);
+        rig.venue.queue.len()
+    });
+    assert!(sent[0] < 10 && sent[1] < 20 && sent[2] == 21, "{sent:?}");
+}
