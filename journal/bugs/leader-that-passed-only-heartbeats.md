@@ -17,8 +17,8 @@ The leader's path to its peers lost every packet over 1,450 bytes. No order was 
 The leader notes when each follower last got more of the log, lacked none, or waited for its own disk. If nothing commits and no majority has been so for 2 s, it steps down.
 Its log is then the longest, so it would win again: it stands last for a minute.
 
-A leader cannot tell this fault from links that need over 2 s for one append. Gateways resend the same requests to each new leader, so a fixed limit would depose them all, for ever.
-Each leader that takes over in a stall therefore gets twice as long. Having followers report the bytes of a partial append would avoid even those elections, but would keep a leader whose own link only trickles.
+Links that need over 2 s for one append would look the same, so followers also say when part of one has come. Those of 0.7.0 do not, and gateways resend the same requests to each new leader,
+so a fixed limit could depose them all, for ever. Each leader that takes over in a stall therefore gets twice as long.
 
 Every replica raises `no_commits` once it has seen nothing commit for 3 s, whatever the cause.
 
@@ -28,4 +28,4 @@ Every replica raises `no_commits` once it has seen nothing commit for 3 s, whate
 
 ## Cost
 
-Links that all need over 2 s for one append, which takes less than 130 kB a second, now cause an election or two. Gateways refuse by then anyway.
+Links that all carry less than 8 kB a second, or 130 kB beside followers of 0.7.0, can now cause an election or two. Gateways refuse by then anyway.

@@ -41,7 +41,7 @@ pub enum ToReplica {
     VouchParts { from: Option<BlockId> },
     /// Asks for [`FromReplica::Logged`], and says how the gateway fares.
     Probe { id: u64, plight: Option<Plight> },
-    /// Tells the leader where a gateway is. It needs version 5 of a link.
+    /// Tells the leader where a gateway is, and any other replica passes it on. It needs version 5 of a link.
     Distances(Distances),
 }
 

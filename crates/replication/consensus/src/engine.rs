@@ -264,6 +264,15 @@ impl Engine {
         }
     }
 
+    /// Tells a follower to stand at once, without the entries that it lacks.
+    pub fn hand_over_now(&mut self, to: NodeId) {
+        self.outbox.send(to, Message::Raft { term: self.term(), says: Says::TakeOver });
+    }
+
+    pub fn tell_of_wait(&mut self, leader: NodeId) {
+        self.outbox.send(leader, Message::Syncing { term: self.term(), last: self.store().last() });
+    }
+
     pub fn step_down(&mut self) {
         self.raft.become_follower(self.term(), raft::INVALID_ID);
     }
@@ -299,6 +308,12 @@ impl Engine {
         let progress = self.raft.prs().get(peer.0)?;
         (self.is_leader() && peer != self.id() && !progress.is_paused())
             .then_some(progress.next_idx)
+    }
+
+    /// The last entry that has been sent to a follower, unless the end of its log is being looked for.
+    pub fn sent(&self, peer: NodeId) -> u64 {
+        let progress = self.raft.prs().get(peer.0);
+        progress.filter(|it| it.state == ProgressState::Replicate).map_or(0, |it| it.next_idx - 1)
     }
 
     /// The last entry that a follower has acknowledged to this leader.

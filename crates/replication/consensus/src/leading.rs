@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// What a leader adds to its patience where slow disks have a part in a stall.
 const DISKS_SLACK: Duration = Duration::from_secs(1);
+/// How long a handover waits for a majority to receive what is under way.
+const DRAIN_MAX: Duration = Duration::from_secs(1);
 /// The appends' worth of old entries in one read from disk.
 const READ_PIECES: u64 = 4;
 /// The heartbeats for which the commit index is remembered. They outlast any round trip.
@@ -38,9 +40,11 @@ struct Follower {
     /// When it was last offered the lead, which it did not take.
     offered_at: Option<Duration>,
     storing: Lap,
+    /// From an entry's sending to its receipt, which no disk holds up.
+    arriving: Lap,
     /// The last entry that it is known to have received.
     received: u64,
-    /// When it last got more of the log, lacked none, or waited for its own disk.
+    /// When it last got more of the log, lacked none, or waited for its disk or a full link.
     fed_at: Option<Duration>,
 }
 
@@ -55,12 +59,14 @@ impl Follower {
 #[derive(Clone, Copy)]
 pub(crate) struct Handover {
     pub to: NodeId,
-    /// From its start, or from the last commit or the successor's last gain: a slow link may have
+    /// From when a majority has the log, or from the last commit or the successor's last gain: a slow link may have
     /// much to send yet.
     lasts: Duration,
     until: Duration,
     /// How far the successor's log goes.
     matched: u64,
+    /// Until when it waits for the log to reach a majority. None once it has gone ahead without that.
+    drains_until: Option<Duration>,
     /// When it was first heard to be syncing its own vote.
     stands_since: Option<Duration>,
 }
@@ -128,7 +134,7 @@ impl Leading {
             health.unwrap_or((follower.health, follower.is_whole));
     }
 
-    /// A follower waits for its disk, in this term and with this last entry.
+    /// A follower waits for its disk or a full link, in this term and with this last entry.
     pub fn heard_syncing(
         &mut self,
         engine: &Engine,
@@ -230,6 +236,20 @@ impl Leading {
                 && !others().all(is_reached)
     }
 
+    /// How much longer than small messages its entries take to reach a majority.
+    pub fn log_transit(&self, engine: &Engine, now: Duration) -> Duration {
+        let voters = self.followers.iter().filter(|(id, _)| engine.members().voters.contains(id));
+        let heard = voters.filter(|(id, _)| **id != engine.id() && self.is_reachable(**id, now));
+        let transits = heard.map(|(id, Follower { arriving, .. })| {
+            // A follower that waits for its disk tells of an entry only at the next heartbeat.
+            let small = engine.distances.to(*id).usual + self.timing.heartbeat;
+            arriving.usual().max(arriving.waited(now)).saturating_sub(small)
+        });
+        let mut transits = Vec::from_iter(transits.chain([Duration::ZERO]));
+        transits.sort_unstable();
+        transits.get(engine.members().majority() - 1).copied().unwrap_or_default()
+    }
+
     /// The lag of the most level follower that could take over.
     pub fn successor_lag(&self, engine: &Engine, now: Duration) -> Option<Duration> {
         self.followers[&self.successor(engine, now)?].health.lag
@@ -299,7 +319,8 @@ impl Leading {
         let sync = follower.storing.vote_time(round_trip);
         let lasts = self.timing.election / 2 + 3 * round_trip + sync;
         let (until, matched) = (now + lasts, engine.matched(to));
-        self.handover = Some(Handover { to, lasts, until, matched, stands_since: None });
+        let (drains_until, stands_since) = (Some(now + DRAIN_MAX), None);
+        self.handover = Some(Handover { to, lasts, until, matched, drains_until, stands_since });
         engine.hand_over(Some(to));
         Ok(())
     }
@@ -351,14 +372,38 @@ impl Leading {
         Ok(index)
     }
 
+    fn pursue_handover(&mut self, engine: &mut Engine, now: Duration) {
+        let Some(mut handover) = self.handover else { return };
+        let before = std::mem::replace(&mut handover.matched, engine.matched(handover.to));
+        // Whatever else were logged would only queue behind what is under way.
+        let is_under_way = !self.pipe.has_delivered(engine.store().last().index);
+        let drains_until = handover.drains_until.filter(|_| is_under_way);
+        let has_gained = engine.committed().index > self.committed.0 || handover.matched > before;
+        if has_gained || drains_until.is_some() {
+            handover.until = now + handover.lasts;
+        }
+        // Gateways send again what the successor lacks, and its links may well be quicker.
+        if drains_until.is_some_and(|it| now >= it) && self.could_win(engine, handover.to, now) {
+            handover.drains_until = None;
+            engine.hand_over_now(handover.to);
+        }
+        self.handover = Some(handover);
+    }
+
+    /// Whether a follower would have a majority without this replica's vote.
+    fn could_win(&self, engine: &Engine, id: NodeId, now: Duration) -> bool {
+        let received = |id: &NodeId| self.followers.get(id).map(|it| it.received);
+        let backs = |it: &&NodeId| {
+            **it != engine.id() && self.is_reachable(**it, now) && received(it) <= received(&id)
+        };
+        let members = engine.members();
+        self.is_reachable(id, now)
+            && members.voters.iter().filter(backs).count() >= members.majority()
+    }
+
     pub fn tick(&mut self, engine: &mut Engine, clock: &AwakeClock, now: Now) {
         let commit = engine.committed().index;
-        if let Some(handover) = &mut self.handover {
-            let before = std::mem::replace(&mut handover.matched, engine.matched(handover.to));
-            if commit > self.committed.0 || handover.matched > before {
-                handover.until = clock.now + handover.lasts;
-            }
-        }
+        self.pursue_handover(engine, clock.now);
         if commit > self.committed.0 || commit == engine.store().last().index {
             self.committed = (commit, clock.now);
         }
@@ -385,6 +430,7 @@ impl Leading {
         for (id, follower) in &mut self.followers {
             follower.storing.see(clock.now, engine.matched(*id), last);
             follower.has_received(clock.now, engine.matched(*id));
+            follower.arriving.see(clock.now, follower.received, engine.sent(*id));
             if follower.received >= last {
                 follower.fed_at = Some(clock.now);
             }

@@ -72,8 +72,8 @@ pub(crate) enum Message {
         through: EntryId,
         entries: Vec<LogEntry>,
     },
-    /// Answers a heartbeat while the sender waits for its disk: the term and the entry that it has in memory.
-    /// It promises nothing, and only tells a slow disk from a slow link or a dead replica.
+    /// From one that waits for its disk, or whose link is full: the term and the entry that it has in
+    /// memory. It promises nothing, and only tells a slow disk from a slow link, and both from a broken one.
     Syncing {
         term: u64,
         last: EntryId,

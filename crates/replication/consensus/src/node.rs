@@ -210,6 +210,9 @@ impl Consensus {
     }
 
     fn receive_raft(&mut self, from: NodeId, term: u64, says: Says) {
+        if matches!(says, Says::Append { .. }) && term < self.engine.term() {
+            self.link_is_busy();
+        }
         let (now, engine, rejoin) = (self.clock.now, &mut self.engine, self.rejoin.as_ref());
         if rejoin.is_some_and(|rejoin| rejoin.cover().is_none()) {
             return;
@@ -259,8 +262,7 @@ impl Consensus {
         let (follows, is_heartbeat) = (says.follows(), matches!(says, Says::Heartbeat { .. }));
         engine.receive(from, term, says, engine.is_leader() || self.election.is_loyal(now));
         if is_heartbeat && !engine.outbox.is_synced() {
-            let syncing = Message::Syncing { term: engine.term(), last: engine.store().last() };
-            engine.outbox.send(from, syncing);
+            engine.tell_of_wait(from);
         }
         if term == engine.term() {
             if from_leader {
@@ -366,6 +368,14 @@ impl Consensus {
         self.handing_on.answered(peer, self.clock.now);
     }
 
+    /// Notes that more of a long message has come, or of an earlier leader's log. The leader so learns that the link
+    /// is full, and not broken.
+    pub fn link_is_busy(&mut self) {
+        if let Some(leader) = self.engine.leader().filter(|_| !self.engine.is_leader()) {
+            self.engine.tell_of_wait(leader);
+        }
+    }
+
     /// Notes that a peer's connection closed, after its last message. If it led, the election
     /// starts at once.
     pub fn peer_closed(&mut self, now: Now, peer: NodeId) {
@@ -426,6 +436,18 @@ impl Consensus {
     /// Whether this replica leads, and its log fills the links to a majority.
     pub fn fills_links(&self) -> bool {
         self.leading.as_ref().is_some_and(|leading| leading.pipe.is_narrow(self.clock.now))
+    }
+
+    /// Has a new leader begin slowly, since all that gateways send again would take seconds to cross links like the
+    /// last one's.
+    pub fn expect_full_links(&mut self) {
+        self.leading.iter_mut().for_each(|leading| leading.pipe.narrow(self.clock.now));
+    }
+
+    /// On the leader, how much longer than small messages its entries take to reach a majority.
+    pub fn log_transit(&self) -> Duration {
+        let leading = self.leading.as_ref();
+        leading.map_or(Duration::ZERO, |it| it.log_transit(&self.engine, self.clock.now))
     }
 
     /// Reports how far an [`Effect::Trial`] has got.

@@ -46,8 +46,17 @@ impl Pipe {
         self.allowed = round_trip + QUEUE;
         self.delivering.see(now, self.delivered, store.last().index);
         if self.delivering.waited(now) > self.allowed || self.room(now, store) == 0 {
-            self.narrow_until = now + MEASURED;
+            self.narrow(now);
         }
+    }
+
+    pub fn narrow(&mut self, now: Duration) {
+        self.narrow_until = now + MEASURED;
+    }
+
+    /// Whether a majority has received the log up to this entry.
+    pub fn has_delivered(&self, index: u64) -> bool {
+        self.delivered >= index
     }
 
     /// Whether the links have been full of late.

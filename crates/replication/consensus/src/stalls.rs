@@ -1,8 +1,8 @@
 //! For how long nothing has committed, and how long a leader may go on so.
 //!
-//! A leader cannot tell a path that loses its entries from one that is too narrow to bring a single append in time.
-//! Another leader cures the first. So that the second does not depose one after another, each gets twice as long as
-//! the last, until entries commit promptly again.
+//! Another leader cures a path that loses entries. But a link that brings not one TLS record in time looks the same,
+//! and so does any narrow link to a follower of 0.7.0. So that those do not depose one leader after another, each gets
+//! twice as long as the last, until entries commit promptly again.
 //!
 //! All times here are on the [`crate::election::AwakeClock`].
 

@@ -56,10 +56,17 @@ fn a_leader_makes_way_if_its_log_reaches_only_a_minority_and_hanging_disks() {
     assert!(cluster.longest_gap(since) < 4_000, "{} ms", cluster.longest_gap(since));
 }
 
-/// Each new leader is sent the same large request again, as gateways would do.
 #[test]
-fn links_that_need_five_seconds_for_one_request_do_not_depose_leader_after_leader() {
+fn links_that_need_five_seconds_for_one_request_cause_no_election_or_beside_old_followers_a_few() {
+    assert_eq!(terms_for_a_slow_request(true), 0);
+    assert!(terms_for_a_slow_request(false) <= 3);
+}
+
+/// Each new leader is sent it again, as gateways would do.
+fn terms_for_a_slow_request(notices_parts: bool) -> u64 {
     let mut cluster = Cluster::new(0);
+    let first_term = cluster.status(1).term;
+    cluster.notices_parts = notices_parts;
     let (large, mut sent_in) = ([7; 250_000], 0);
     cluster.narrow(&[1, 2, 3, 4, 5], 50);
     while cluster.committed_items().is_empty() {
@@ -70,7 +77,7 @@ fn links_that_need_five_seconds_for_one_request_do_not_depose_leader_after_leade
         }
         cluster.run(100);
     }
-    assert!(sent_in <= 5, "it took until term {sent_in}");
+    sent_in - first_term
 }
 
 #[test]

@@ -136,3 +136,41 @@ fn nobody_claims_the_lead_for_long_wherever_in_a_handover_the_majority_is_lost()
         }
     }
 }
+
+#[test]
+fn narrow_links_show_in_the_logs_transit_and_slow_disks_or_a_narrow_minority_do_not() {
+    let transit_ms = |narrow: usize, sync_ms| {
+        let mut cluster = Cluster::new(0);
+        let [leader, followers @ ..] = cluster.roles();
+        cluster.narrow(&followers[..narrow], 300);
+        cluster.nodes.values_mut().for_each(|node| node.sync_ms = sync_ms);
+        carried(&mut cluster, 1);
+        let samples = (0..1_000).map(|_| {
+            if cluster.process(leader).consensus.has_room() {
+                cluster.forward(leader, &ITEM);
+            }
+            cluster.run(1);
+            cluster.process(leader).consensus.log_transit().as_millis()
+        });
+        samples.sum::<u128>() / 1_000
+    };
+    assert!(transit_ms(3, 2) > 50);
+    assert_eq!([transit_ms(2, 2), transit_ms(0, 1_500)], [0, 0]);
+}
+
+#[test]
+fn a_handover_waits_a_second_for_what_narrow_links_have_under_way_and_then_goes_without() {
+    for (bytes, commits) in [(20_000, true), (200_000, false)] {
+        let mut cluster = Cluster::new(0);
+        let [leader, successor, ..] = cluster.roles();
+        cluster.narrow(&[1, 2, 3, 4, 5], 30);
+        cluster.forward(leader, &vec![7; bytes]);
+        cluster.run(30);
+        let (term, now) = (cluster.status(leader).term, cluster.now());
+        cluster.process(leader).consensus.hand_over(now, Some(NodeId(successor))).unwrap();
+        cluster.run(1_100);
+        assert_eq!((cluster.leader(), cluster.status(leader).term), (Some(successor), term + 1));
+        cluster.run(10_000);
+        assert_eq!(cluster.committed_items().len(), usize::from(commits));
+    }
+}

@@ -13,12 +13,14 @@ mod placement;
 mod screening;
 mod steering;
 mod timekeeper;
+mod tries;
 mod wait;
 mod wholeness;
 
 pub(crate) use placement::Fitness;
 pub(crate) use screening::Screened;
 pub(crate) use steering::Mandate;
+pub(crate) use tries::Tries;
 pub(crate) use wait::Work;
 pub(crate) use wholeness::{Debts, Lack};
 
@@ -52,6 +54,7 @@ const STALLED_MAX: Duration = Duration::from_secs(3);
 
 pub(crate) enum ToOrderer {
     Peer(NodeId, kestrel_consensus::PeerMessage),
+    LinkIsBusy,
     PeerLost(NodeId),
     Clock(NodeId, crate::clock::Probe),
     /// An injected fault: how far ahead to read the wall clock.
@@ -66,6 +69,9 @@ pub(crate) enum ToOrderer {
     /// This peer hears a gateway that is [`Plight::Stranded`].
     Stranded(NodeId),
     Distances(LinkId, Distances),
+    /// The same, by way of this peer.
+    Relayed(NodeId, LinkId, Distances),
+    Tries(NodeId, Tries),
     Fitness(NodeId, Fitness),
     Work(NodeId, Work),
     Mandate(NodeId, Mandate),
@@ -380,6 +386,7 @@ impl Logic for Orderer {
                 world.send(ToArchivist::SkipWaits)
             }
             ToOrderer::Peer(from, message) => self.consensus.receive(now, from, message),
+            ToOrderer::LinkIsBusy => self.consensus.link_is_busy(),
             ToOrderer::PeerLost(peer) => self.consensus.peer_closed(now, peer),
             ToOrderer::Clock(from, probe) => {
                 if let Some(took) = self.timekeeper.hear(from, probe, world) {
@@ -389,7 +396,21 @@ impl Logic for Orderer {
             ToOrderer::Distances(link, distances) => {
                 self.reached_at = now.elapsed;
                 if let Some(tenure) = &mut self.steering.tenure {
-                    tenure.placement.hear_gateway(now.elapsed, link, distances);
+                    tenure.placement.hear_gateway(now.elapsed, (self.id, link), distances);
+                } else if let Some(leader) = self.consensus.status(now).leader {
+                    world.to_peer(leader, PeerMessage(Body::Distances(link.0, distances)));
+                }
+            }
+            ToOrderer::Relayed(from, link, distances) => {
+                if let Some(tenure) = &mut self.steering.tenure
+                    && self.consensus.committed_position().membership.voters.contains(&from)
+                {
+                    tenure.placement.hear_gateway(now.elapsed, (from, link), distances);
+                }
+            }
+            ToOrderer::Tries(from, tries) => {
+                if self.consensus.committed_position().membership.voters.contains(&from) {
+                    self.steering.tries = tries;
                 }
             }
             ToOrderer::Fitness(from, fitness) => {

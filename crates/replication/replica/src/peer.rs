@@ -37,6 +37,7 @@ impl LinkMessage for PeerMessage {
         let first_link = match &self.0 {
             Body::Consensus(message) => message.first_link(),
             Body::Work(_) | Body::Planned(..) => LinkVersion(7),
+            Body::Distances(..) | Body::Tries(_) => LinkVersion(8),
             _ => version,
         };
         if version >= first_link {
@@ -104,6 +105,10 @@ pub(crate) enum Body {
     Work(crate::orderer::Work),
     /// The same: how many of a boundary's first calls the sender has planned.
     Planned(Boundary, u32),
+    /// To the leader, from link version 8 on: the report of a gateway, by the number of its link to the sender.
+    Distances(u64, node_wire::Distances),
+    /// From a leader to its successor, from the same version on.
+    Tries(crate::orderer::Tries),
 }
 
 /// What a replica regularly tells the others about itself.

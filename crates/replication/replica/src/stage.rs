@@ -261,6 +261,8 @@ impl Input {
             Body::Clock(probe) => ToOrderer::Clock(from, probe).into(),
             Body::Note(note) => ToMonitor::Note(from, note).into(),
             Body::Stranded => ToOrderer::Stranded(from).into(),
+            Body::Distances(link, it) => ToOrderer::Relayed(from, LinkId(link), it).into(),
+            Body::Tries(tries) => ToOrderer::Tries(from, tries).into(),
             Body::Fitness(fitness) => ToOrderer::Fitness(from, fitness).into(),
             Body::Work(work) => ToOrderer::Work(from, work).into(),
             Body::Planned(boundary, calls) => ToExecutor::Planned(from, boundary, calls).into(),
@@ -292,6 +294,11 @@ impl Input {
     /// A replica has opened a link to this one, with the newest version that both speak.
     pub fn peer_linked(peer: NodeId, version: kestrel_types::LinkVersion) -> Self {
         ToMonitor::PeerLinked(peer, version).into()
+    }
+
+    /// More of a long message has come from a replica.
+    pub fn part_from_peer() -> Self {
+        ToOrderer::LinkIsBusy.into()
     }
 
     /// A replica's link to this one has ended, after its last message.

@@ -21,6 +21,8 @@ pub struct FrameReader<R> {
     pub bytes_max: usize,
     /// How long a read waits for any byte, before it fails with [`io::ErrorKind::TimedOut`].
     pub silence_max: Option<Duration>,
+    /// Called whenever bytes have arrived that do not complete their frame.
+    pub on_part: Option<Box<dyn FnMut() + Send + Sync>>,
     /// The version in which messages arrive.
     pub version: LinkVersion,
     /// Where the replica that dialled says that it listens.
@@ -33,7 +35,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Reads frames of at most `bytes_max` from `stream`.
     pub fn new(stream: R, bytes_max: usize, version: LinkVersion) -> Self {
         let (lapse, renewal) = (Box::pin(future::pending()), Renewal::default());
-        let (buffer, silence_max, caller_address, is_visit) = Default::default();
+        let (buffer, silence_max, on_part, caller_address, is_visit) = Default::default();
         Self {
             stream,
             buffer,
@@ -41,6 +43,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             renewal,
             bytes_max,
             silence_max,
+            on_part,
             version,
             caller_address,
             is_visit,
@@ -65,6 +68,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 }
                 self.renewal.notice.notify_one();
                 continue;
+            }
+            if let Some(on_part) = self.on_part.as_mut().filter(|_| !self.buffer.is_empty()) {
+                on_part();
             }
             self.buffer.reserve(READ_BYTES_MIN);
             let count = tokio::select! {

@@ -13,6 +13,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, net::IpAddr, time::Duration, time::Instant};
 
 const POLL: Duration = Duration::from_millis(1);
+const TELL_OF_PARTS_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) async fn listen(mut door: Door, linker: Linker, wiring: Arc<Wiring>) {
     loop {
@@ -61,7 +62,14 @@ async fn serve(caller: Caller, linker: Linker, wiring: Arc<Wiring>) {
     }
 }
 
-async fn hear_peer(peer: NodeId, mut reader: LinkReader, wiring: &Wiring) -> io::Result<()> {
+async fn hear_peer(peer: NodeId, mut reader: LinkReader, wiring: &Arc<Wiring>) -> io::Result<()> {
+    let (told, mut told_at) = (wiring.clone(), Instant::now());
+    reader.on_part = Some(Box::new(move || {
+        if told_at.elapsed() >= TELL_OF_PARTS_EVERY && !told.peers.is_isolated() {
+            told_at = Instant::now();
+            told.post(Input::part_from_peer());
+        }
+    }));
     loop {
         let input = Input::from_peer(peer, next_message(&mut reader).await?);
         if !wiring.peers.is_isolated() {

@@ -126,6 +126,12 @@ impl Client {
         }
     }
 
+    pub fn trade_again(&mut self) {
+        if self.progress == Progress::Done {
+            self.progress = Progress::Trading;
+        }
+    }
+
     fn enter_sub_account(&mut self, env: &Env) {
         if let Some(account) = env.sub_account() {
             if std::mem::replace(&mut self.part, Part::SubAccount(account)) != self.part {
@@ -392,7 +398,9 @@ impl Client {
     }
 
     fn acknowledged(&mut self, seq: u64, block: BlockHead, env: &mut Env) {
-        env.check_not_behind(block, self.submitted[seq as usize - 1]);
+        let submitted = self.submitted[seq as usize - 1];
+        env.check_not_behind(block, submitted);
+        env.waits.push(ms(env.wall().0 - submitted.0));
         if self.awaited.take_if(|awaited| *awaited == seq).is_some() {
             self.opened_in.get_or_insert(block.id);
             self.progress = match self.progress {

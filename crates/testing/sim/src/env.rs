@@ -45,6 +45,8 @@ pub(crate) enum Event {
     /// A stage of a replica gets the processor.
     Step(StageId),
     Peer(NodeId, PeerMessage),
+    /// More of a message has crossed a narrow link.
+    PeerSends,
     PeerLost(NodeId),
     /// A replica that waits for a history asks its peers, and gets their answers.
     AskForClaims,
@@ -98,6 +100,8 @@ pub(crate) struct Env {
     scheduled: u64,
     /// What clients sent and got, each with its time.
     pub history: Vec<(Millis, Record)>,
+    /// How long each request took to be acknowledged.
+    pub waits: Vec<Duration>,
     outcome: Outcome,
 }
 
@@ -131,6 +135,7 @@ impl Env {
             agenda: BTreeMap::new(),
             scheduled: 0,
             history: Vec::new(),
+            waits: Vec::new(),
             outcome: Outcome::default(),
         }
     }
@@ -256,7 +261,12 @@ impl Env {
         });
     }
 
-    pub fn judge(mut self) -> Outcome {
+    /// What has been counted and found since the last time.
+    pub fn take_outcome(&mut self) -> Outcome {
+        std::mem::take(&mut self.outcome)
+    }
+
+    pub fn judge(&mut self) -> Outcome {
         self.add("events", self.scheduled);
         self.add("simulated ms", self.now.as_millis() as u64);
         let (mut checker, mut replay) = (Checker::default(), Replay::default());
@@ -288,12 +298,12 @@ impl Env {
             let summary = checker.into_summary();
             let found = summary.violations().iter();
             self.outcome.violations.extend(found.map(ToString::to_string));
-            return self.outcome;
+            return self.take_outcome();
         }
         if let Some(request) = self.owed.first().filter(|_| !self.has_violation()) {
             self.violation(format!("a new history has lost {request:?}, which was acknowledged"));
         }
-        let Outcome { mut violations, mut tally } = self.outcome;
+        let Outcome { mut violations, mut tally } = self.take_outcome();
         let mut verdict = checker.finish();
         // A run that ended at a violation has an incomplete history.
         if let (Err(gap), true) = (replay.finish(&mut verdict), violations.is_empty()) {

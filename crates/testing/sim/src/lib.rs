@@ -2,7 +2,7 @@
 //!
 //! The replicas, gateways and client sessions are the shipped code. Only threads, sockets, disks
 //! and clocks are simulated. A run is a storm of faults under traffic, then a calm in which the
-//! cluster must recover by itself. The same seed always gives the same run.
+//! cluster must recover by itself. It must then serve beside half-broken hosts. The same seed always gives the same run.
 //!
 //! What clients sent and got is judged by `kestrel-check` and replayed through the reference
 //! model. An auditor also compares every replica's feed, and looks at the disks when a block is
@@ -18,6 +18,7 @@ mod client;
 mod clocks;
 mod closing;
 mod continuous;
+mod defects;
 mod env;
 mod faults;
 mod gateway;
@@ -28,6 +29,7 @@ mod lobby;
 mod marks;
 mod mending;
 mod network;
+mod ordeal;
 mod plots;
 mod process;
 mod restores;
@@ -67,7 +69,7 @@ pub fn run(seed: u64, without: &[Trouble]) -> Outcome {
     simulation::Simulation::new(env::Env::new(seed, |weather| {
         weather.without(without).with_business(seed)
     }))
-    .run()
+    .run_with_ordeal()
 }
 
 /// Runs a seed whose only faults are a script's.

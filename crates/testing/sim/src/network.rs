@@ -1,22 +1,30 @@
 //! The network. Messages between replicas are lost, repeated and reordered one by one. All else
 //! travels on connections, which deliver a prefix in order and then close.
 
+use crate::defects::Defect;
 use crate::env::{Env, Event, Place, Wire};
 use kestrel_check::Record;
 use kestrel_replica::{PeerMessage, Traffic};
-use kestrel_types::{LinkMessage, LinkVersion, LinkVersions, Millis, NodeId};
+use kestrel_types::{LinkMessage, LinkVersion, LinkVersions, Millis, NodeId, codec};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 pub(crate) const SITES: usize = 3;
+/// A connection that carries nothing one way ends after this long, or with its defect.
+const BLOCKED_MAX: Duration = Duration::from_secs(10);
+/// A replica hears this often that a long message is still arriving.
+const PART_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Network {
     /// What all of a place's links take on top, each way, and until when.
     pub slow: BTreeMap<Place, (Duration, Duration)>,
-    pub narrow: BTreeMap<NodeId, Narrow>,
+    /// Of the path from the first place to the second, and until when.
+    pub defects: BTreeMap<(Place, Place), (Defect, Duration)>,
+    /// When the log that is under way to a replica has crossed its narrow paths.
+    log_queues: BTreeMap<NodeId, Duration>,
     /// Nothing gets from the first place to the second until this time.
     pub cuts: BTreeMap<(Place, Place), Duration>,
     /// The places that accept connections.
@@ -29,17 +37,12 @@ pub(crate) struct Network {
     outage: Option<Millis>,
 }
 
-/// The link on which the log reaches a replica, while it is narrow.
-pub(crate) struct Narrow {
-    pub byte_time: Duration,
-    pub until: Duration,
-    pub busy_until: Duration,
-}
-
 struct End {
     place: Place,
     /// When the last thing sent to this end arrives.
     busy_until: Duration,
+    /// Since when something that is too long has been in the way.
+    blocked_at: Option<Duration>,
 }
 
 impl Env {
@@ -66,15 +69,26 @@ impl Env {
             + slow.filter(|it| self.now < it.1).map(|it| it.0).sum::<Duration>()
     }
 
-    /// How long a message waits to have crossed a narrow link.
-    fn queue(&mut self, to: NodeId, message: &PeerMessage) -> Duration {
+    /// What a path's defect adds to a message's time, or `None` if it is lost.
+    fn cross(&mut self, from: NodeId, to: NodeId, message: &PeerMessage) -> Option<Duration> {
         let (now, is_log) = (self.now, message.traffic() == Traffic::Log);
-        let link = self.network.narrow.get_mut(&to).filter(|it| is_log && now < it.until);
-        link.map_or(Duration::ZERO, |link| {
-            let bytes = kestrel_types::codec::encode(message).len() as u32;
-            link.busy_until = (link.busy_until.max(now) + link.byte_time * bytes).min(link.until);
-            link.busy_until - now
-        })
+        let bytes = || codec::encode(message).len();
+        match self.defect(Place::Replica(from), Place::Replica(to)) {
+            Some((Defect::LosesOver(most), _)) if bytes() > most => None,
+            Some((Defect::LosesLog, _)) if is_log => None,
+            Some((Defect::Delays(by), _)) => Some(by),
+            Some((Defect::Narrow(byte_time), until)) if is_log => {
+                let busy_until = self.network.log_queues.entry(to).or_default();
+                let begins = now.max(*busy_until);
+                let ends = (begins + byte_time * bytes() as u32).min(until);
+                *busy_until = ends;
+                for at in (1..).map(|part| begins + PART_TIME * part).take_while(|at| *at < ends) {
+                    self.after(at - now, Place::Replica(to), Event::PeerSends);
+                }
+                Some(ends - now)
+            }
+            _ => Some(Duration::ZERO),
+        }
     }
 
     pub fn send_to_peer(&mut self, from: NodeId, to: NodeId, mut message: PeerMessage) {
@@ -96,8 +110,8 @@ impl Env {
             let delay =
                 if straggles { self.millis(0..2_000) } else { self.up_to(self.weather.delay) };
             let way = self.distance(Place::Replica(from), Place::Replica(to));
-            let delay = delay + way + self.queue(to, &message);
-            self.after(delay, Place::Replica(to), Event::Peer(from, message));
+            let Some(on_top) = self.cross(from, to, &message) else { return };
+            self.after(delay + way + on_top, Place::Replica(to), Event::Peer(from, message));
         }
     }
 
@@ -107,9 +121,10 @@ impl Env {
         }
         self.network.dialled += 1;
         let wire = Wire(self.network.dialled);
-        self.network
-            .wires
-            .insert(wire, [from, to].map(|place| End { place, busy_until: self.now }));
+        self.network.wires.insert(
+            wire,
+            [from, to].map(|place| End { place, busy_until: self.now, blocked_at: None }),
+        );
         self.send(from, wire, Event::Opened(wire));
         Some(wire)
     }
@@ -119,8 +134,31 @@ impl Env {
         let (now, jitter) = (self.now, self.up_to(self.weather.delay));
         let Some(ends) = self.network.wires.get(&wire) else { return };
         let far_end = usize::from(ends[0].place == from);
-        let delay = jitter + self.distance(from, ends[far_end].place);
+        let mut delay = jitter + self.distance(from, ends[far_end].place);
+        let defect = self.defect(from, ends[far_end].place);
         let to = &mut self.network.wires.get_mut(&wire).expect("it was just found")[far_end];
+        let bytes = || match &event {
+            Event::ToReplica(_, message) => codec::encode(message).len(),
+            Event::FromReplica(_, message) => codec::encode(message).len(),
+            _ => 0,
+        };
+        match defect {
+            Some((Defect::LosesOver(most), _)) if bytes() > most => {
+                to.blocked_at.get_or_insert(now);
+            }
+            Some((Defect::Delays(by), _)) => delay += by,
+            Some((Defect::Narrow(byte_time), until)) => {
+                let crossed_at = (to.busy_until.max(now) + byte_time * bytes() as u32).min(until);
+                delay = delay.max(crossed_at - now);
+            }
+            _ => {}
+        }
+        if let Some(since) = to.blocked_at {
+            if defect.is_none() || now > since + BLOCKED_MAX {
+                self.close(wire, Duration::from_millis(100));
+            }
+            return;
+        }
         let audited = from == Place::Auditor || to.place == Place::Auditor;
         to.busy_until = to.busy_until.max(if audited { now } else { now + delay });
         let (to, arrives) = (to.place, to.busy_until);

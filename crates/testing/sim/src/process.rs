@@ -61,6 +61,7 @@ impl Process {
         match event {
             Event::Step(stage) => return self.step(stage, env),
             Event::Peer(from, message) => shell.post([Input::from_peer(from, message)], env),
+            Event::PeerSends => shell.post([Input::part_from_peer()], env),
             Event::PeerLost(peer) => shell.post(Input::peer_lost(peer), env),
             Event::Leave => shell.post([Input::leave()], env),
             Event::Opened(wire) => {

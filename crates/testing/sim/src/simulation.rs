@@ -11,6 +11,7 @@ use crate::{
     gateway::{GATEWAYS, GatewayHost},
     host::Host,
     marks,
+    ordeal::Ordeal,
     plots::{self, Aim, Plot},
     roster::machines,
     workload,
@@ -41,6 +42,7 @@ pub(crate) struct Simulation {
     closing: Option<Closing>,
     /// What kept the last attempt at it from ending. Every other one only waits for new readings.
     last_problem: String,
+    ordeal: Option<Ordeal>,
     over: bool,
 }
 
@@ -72,13 +74,35 @@ impl Simulation {
             reloads_until: ms(500),
             closing: None,
             last_problem: String::new(),
+            ordeal: None,
             over: false,
         }
     }
 
-    pub fn run(mut self) -> Outcome {
+    pub fn run(&mut self) -> Outcome {
         let prologue = plots::prologue(&mut self.env);
         self.hatch(prologue, Duration::ZERO);
+        self.go_on();
+        self.env.judge()
+    }
+
+    /// The history has been judged by then, so only the checks that run all along see the ordeal.
+    pub fn run_with_ordeal(&mut self) -> Outcome {
+        let mut outcome = self.run();
+        if self.over && outcome.violations.is_empty() && !self.env.has_lost_a_client {
+            (self.ordeal, self.over) = (Some(Ordeal::begin(&self.auditor, &mut self.env)), false);
+            self.clients.iter_mut().for_each(Client::trade_again);
+            self.go_on();
+            let Outcome { violations, tally } = self.env.take_outcome();
+            outcome.violations = violations;
+            for (what, times) in tally {
+                *outcome.tally.entry(what).or_default() += times;
+            }
+        }
+        outcome
+    }
+
+    fn go_on(&mut self) {
         while !self.over && !self.env.has_violation() && !self.env.is_cut_short {
             let (place, event) = self.env.next_event();
             self.deliver(place, event);
@@ -87,7 +111,6 @@ impl Simulation {
                 self.take_aim(cue, place);
             }
         }
-        self.env.judge()
     }
 
     /// Takes a line of the product's log.
@@ -113,7 +136,8 @@ impl Simulation {
             _ => 0.1,
         };
         let odds = (env.weather.aim * rarity / f64::from(1 + *aimed)).min(1.0);
-        let is_stormy = (env.lull_until..env.weather.storm).contains(&env.now);
+        let is_stormy =
+            (env.lull_until..env.weather.storm).contains(&env.now) && self.closing.is_none();
         if !is_stormy || env.now < self.reloads_until || !env.chance(odds) {
             return;
         }
@@ -158,6 +182,10 @@ impl Simulation {
             (Place::Auditor, event) => self.auditor.handle(event, &mut self.hosts, env),
             (Place::Fate, Event::Fault(_)) if self.closing.is_some() => {}
             (Place::Fate, Event::Fault(fault) | Event::Cure(fault)) => self.inflict(fault),
+            (Place::Fate, _) if let Some(ordeal) = &mut self.ordeal => {
+                env.after(ms(100), Place::Fate, Event::Tick);
+                self.over = ordeal.judge(&self.auditor, env);
+            }
             (Place::Fate, _) if env.now < env.weather.storm => self.rage(),
             (Place::Fate, _) => self.await_recovery(),
         }
@@ -205,7 +233,7 @@ impl Simulation {
         self.env.bucket.fail_after(None);
         self.env.network.cuts.clear();
         self.env.network.slow.clear();
-        self.env.network.narrow.clear();
+        self.env.network.defects.clear();
         self.env.slow_stages.clear();
         while let Some(&place) = self.paused.keys().next() {
             self.resume(place);

@@ -2,11 +2,12 @@
 
 use crate::{
     Script, Trouble,
+    defects::{self, Defect, Paths},
     env::{Env, Event, Place, ms},
     faults::Fault,
     gateway::GATEWAYS,
     host::Death,
-    network::Narrow,
+    roster::machines,
     simulation::Simulation,
 };
 use kestrel_replica::Kind;
@@ -24,6 +25,7 @@ pub(crate) enum Slowness {
     Disks(Vec<NodeId>, Duration),
     /// Each byte of log takes so long to reach these replicas.
     Links(Vec<NodeId>, Duration),
+    Paths(Defect, Paths),
 }
 
 impl Slowness {
@@ -32,6 +34,7 @@ impl Slowness {
             Self::Limp(..) => "fault: limping process",
             Self::Executors(..) => "fault: slow executor",
             Self::Links(..) => "fault: narrow links",
+            Self::Paths(..) => "fault: half-broken paths",
             Self::Disks(..) => "fault: slow disks",
         }
     }
@@ -40,6 +43,10 @@ impl Slowness {
 pub(crate) fn draw(trouble: Trouble, victims: Vec<NodeId>, env: &mut Env) -> Fault {
     let slowness = match trouble {
         Trouble::SlowDisk => Slowness::Disks(victims, env.millis(50..900)),
+        Trouble::NarrowLink if env.chance(0.6) => {
+            let (defect, paths) = defects::draw(victims[0], env);
+            Slowness::Paths(defect, paths)
+        }
         Trouble::NarrowLink => Slowness::Links(victims, Duration::from_micros(env.draw(20..500))),
         _ if env.chance(0.3) => Slowness::Executors(victims, env.millis(0..5)),
         _ => {
@@ -106,9 +113,11 @@ impl Simulation {
             Slowness::Executors(ids, by) => slow_stages(ids, Kind::Executor, by),
             Slowness::Disks(ids, sync) => slow_stages(ids, Kind::LogWriter, sync),
             Slowness::Links(ids, byte_time) => {
-                let narrow = |id| (id, Narrow { byte_time, until, busy_until: Duration::ZERO });
-                env.network.narrow.extend(ids.into_iter().map(narrow));
+                let to =
+                    |id| machines().map(move |from| (Place::Replica(from), Place::Replica(id)));
+                env.spoil(Defect::Narrow(byte_time), ids.into_iter().flat_map(to).collect(), lasts);
             }
+            Slowness::Paths(defect, paths) => env.spoil(defect, paths, lasts),
             Slowness::Limp(place, [runs, stops]) => {
                 if let Some(left) = lasts.checked_sub(runs + stops) {
                     env.after(runs + stops, Place::Fate, Event::Fault(Fault::Slow(slowness, left)));

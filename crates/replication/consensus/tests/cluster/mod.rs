@@ -52,6 +52,8 @@ pub struct Cluster {
     trips_ms: BTreeMap<(u64, u64), u64>,
     /// The bytes of log that reach a replica in a millisecond, and the microsecond until which its link is busy.
     narrow: BTreeMap<u64, (u64, u64)>,
+    /// Whether a replica notices a long message while that arrives, which those of 0.7.0 do not.
+    pub notices_parts: bool,
     /// By when they arrive: the sender, the receiver and the message.
     under_way: BTreeMap<u64, Vec<(u64, u64, PeerMessage)>>,
     /// Every committed entry, with when it was first seen committed.
@@ -79,6 +81,7 @@ impl Cluster {
             loses_log: BTreeSet::new(),
             trips_ms: BTreeMap::new(),
             narrow: BTreeMap::new(),
+            notices_parts: true,
             under_way: BTreeMap::new(),
             history: Vec::new(),
         }
@@ -302,11 +305,20 @@ impl Cluster {
         }
     }
 
+    fn notice_parts(&mut self) {
+        let long = self.under_way.values().flatten().filter(|it| it.2.brings_log());
+        let long = long.filter(|it| self.notices_parts && self.narrow.contains_key(&it.1));
+        for to in BTreeSet::from_iter(long.map(|it| it.1)) {
+            self.node(to).process.iter_mut().for_each(|it| it.consensus.link_is_busy());
+        }
+    }
+
     pub fn run(&mut self, ms: u64) {
         for _ in 0..ms {
             self.ms += 1;
             if self.ms.is_multiple_of(100) {
                 self.trade_clock_readings();
+                self.notice_parts();
             }
             let (now, mut sent) = (self.now(), Vec::new());
             for (id, node) in self.nodes.iter_mut().filter(|(_, node)| !node.frozen) {

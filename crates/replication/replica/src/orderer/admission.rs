@@ -130,9 +130,13 @@ impl Admission {
         self.waiting.push_back(forward);
     }
 
+    pub fn awaits_execution(&self) -> bool {
+        self.rationing && self.unexecuted_bytes >= UNEXECUTED_BYTES_MAX
+    }
+
     /// The next forward, if one may enter the log.
     pub fn pop(&mut self) -> Option<Forward> {
-        if self.rationing && self.unexecuted_bytes >= UNEXECUTED_BYTES_MAX {
+        if self.awaits_execution() {
             self.sort_out_urgent();
             return None;
         }

@@ -1,14 +1,18 @@
 //! Finds the voter under which clients would [wait](super::wait) least, and says when to make way for it.
 //!
-//! A busy machine must not look like a far one, and leading itself makes a replica busier. So the leader
-//! is judged by its shortest round trips and the others by their usual ones, and it is excused some of the
-//! rest. A hand-over has a cost too, so the leader stays until staying has cost clients as much.
+//! The leader is judged by what orders meet: gateways' probes travel among their requests, and entries are timed
+//! until a majority has them. Gateways report through every replica, since the way to the leader may be what fails.
+//!
+//! A busy machine must not look like a far one, and leading itself makes a replica busier. So only the steady part of
+//! the leader's round trips counts as distance, and it is excused some of the rest. A hand-over has a cost too, so the
+//! leader stays until staying has cost clients as much.
 
+use super::tries::Probation;
 use super::wait::{Flaw, Wait, Work};
 use crate::stage::LinkId;
 use kestrel_types::{NodeId, RoundTrip, node_wire::Distances};
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, collections::VecDeque, time::Duration};
 
 pub(super) const JUDGE_EVERY: Duration = Duration::from_millis(200);
 /// A voter is better if it saves this much, and a quarter of the leader's way.
@@ -22,8 +26,10 @@ const DOUBLINGS_MAX: u32 = 8;
 const GAIN_COUNTED_MAX: Duration = Duration::from_millis(30);
 /// From taking over, or from a try at handing over, to the next try. Nothing is logged during one.
 const TENURE: Duration = Duration::from_secs(1);
-/// Full links came with the lead unless they have had room for this long since.
-const RELIEF: Duration = Duration::from_secs(10);
+/// The verdicts over which the log's wait is averaged.
+const LOG_WAITS_KEPT: usize = 5;
+/// If entries arrive sooner, it is for slow disks that the log has no room.
+const TRANSIT_MIN: Duration = Duration::from_millis(25);
 /// How long a gateway's or a follower's word counts.
 const REPORT_LIFE: Duration = Duration::from_millis(2_500);
 /// No time counts for more, and a replica that a gateway does not reach is this far from it.
@@ -48,6 +54,8 @@ pub(super) struct Better {
     pub gain: Duration,
     pub flaw: Flaw,
     pub is_willing: bool,
+    /// The [tries](super::tries) that would have led to it.
+    pub tries: u8,
 }
 
 impl Better {
@@ -77,16 +85,17 @@ struct Voter {
 /// What a leader has heard in its term.
 #[derive(Default)]
 pub(super) struct Placement {
-    gateways: BTreeMap<LinkId, (Duration, Distances)>,
-    /// From the leader to its peers.
-    pub round_trips: BTreeMap<NodeId, RoundTrip>,
+    /// By the replica that a report came to, and its link there. Each gateway counts about as often as another.
+    gateways: BTreeMap<(NodeId, LinkId), (Duration, Distances)>,
+    /// At the last verdicts: the log's transit, and how long requests had waited for room on its links.
+    log_waits: VecDeque<[Duration; 2]>,
     voters: BTreeMap<NodeId, Voter>,
     /// Until then, its last boundary may include work that followers never do.
     boundary_differs_until: Duration,
     stays_until: Duration,
-    /// Until then, full links would have been as full under the leader that handed over.
-    inherits_until: Duration,
-    has_inherited_full_links: bool,
+    /// Until then, requests may have been left on their links for want of execution.
+    execution_binds_until: Duration,
+    probation: Probation,
     /// As of the last verdict.
     pub waits: BTreeMap<NodeId, Wait>,
 }
@@ -96,19 +105,23 @@ fn fresh<T: Copy>(now: Duration, report: Option<(Duration, T)>) -> Option<T> {
 }
 
 impl Placement {
-    pub fn new(now: Duration, was_handed_over: bool) -> Self {
-        let inherits_until = if was_handed_over { now + RELIEF } else { Duration::ZERO };
-        Self { stays_until: now + TENURE, inherits_until, ..Self::default() }
+    /// For a leader that so many [tries](super::tries) have led to.
+    pub fn new(now: Duration, tries: u8) -> Self {
+        Self { stays_until: now + TENURE, probation: Probation::new(now, tries), ..Self::default() }
     }
 
-    /// Notes that the log fills the leader's links, so that its round trips include their queues.
-    pub fn links_are_full(&mut self, now: Duration) {
-        if now < self.inherits_until {
-            (self.inherits_until, self.has_inherited_full_links) = (now + RELIEF, true);
-        }
+    /// Notes how long entries take to a majority beyond a round trip, and how long requests wait to be let in.
+    pub fn log_waits(&mut self, transit: Duration, for_room: Duration) {
+        self.log_waits.truncate(LOG_WAITS_KEPT - 1);
+        self.log_waits.push_front([transit, for_room].map(|it| it.min(TIME_MAX)));
     }
 
-    pub fn hear_gateway(&mut self, now: Duration, link: LinkId, distances: Distances) {
+    /// Notes that requests wait for execution, so that better links would gain them nothing.
+    pub fn execution_binds(&mut self, now: Duration) {
+        self.execution_binds_until = now + REPORT_LIFE;
+    }
+
+    pub fn hear_gateway(&mut self, now: Duration, link: (NodeId, LinkId), distances: Distances) {
         self.gateways.insert(link, (now, distances));
     }
 
@@ -125,17 +138,14 @@ impl Placement {
         self.boundary_differs_until = now + Duration::from_millis(1_500);
     }
 
-    /// The mean round trip to the gateways by their traffic, and that to a majority. Without any
+    /// The mean round trip between a voter and the gateways by their traffic, and that to a majority. Without any
     /// gateway, no place is better than another.
-    fn way(
-        &self,
-        to_gateway: impl Fn(&Distances) -> Option<Duration>,
-        to_majority: Duration,
-    ) -> Duration {
+    fn way(&self, id: NodeId, part: fn(RoundTrip) -> Duration, to_majority: Duration) -> Duration {
         let (mut sum_us, mut weights) = (0, 0);
         for (_, gateway) in self.gateways.values() {
             let weight = u128::from(gateway.bytes_per_s) + 1;
-            sum_us += weight * to_gateway(gateway).unwrap_or(TIME_MAX).min(TIME_MAX).as_micros();
+            let trip = gateway.round_trips.iter().find(|it| it.0 == id);
+            sum_us += weight * trip.map_or(TIME_MAX, |it| part(it.1).min(TIME_MAX)).as_micros();
             weights += weight;
         }
         sum_us.checked_div(weights).map_or(Duration::ZERO, |mean_us| {
@@ -143,22 +153,17 @@ impl Placement {
         })
     }
 
-    /// A gateway's probes to the leader queue behind its requests, as they would under any leader. So the
-    /// leader is no further from it than by way of another replica.
-    fn shortest_trip(&self, gateway: &Distances, leader: NodeId) -> Option<Duration> {
-        let trips = gateway.round_trips.iter().filter_map(|(id, trip)| match *id == leader {
-            true => Some(trip.least),
-            false => Some(trip.least + self.round_trips.get(id)?.least),
-        });
-        trips.min()
-    }
-
-    /// One try shows whether another replica's links carry more. If they fill too, so would the next one's.
-    fn own_trip_to_majority(&self, now: Duration, own: Fitness) -> Duration {
-        let is_excused = self.has_inherited_full_links && now < self.inherits_until;
-        let all = self.voters.keys().filter_map(|id| self.fitness(now, *id));
-        let trips = all.filter(|_| is_excused).map(|it| it.to_majority.usual);
-        trips.fold(own.to_majority.least, Duration::min)
+    /// The leader's way, and what orders queue for on top of it.
+    fn own_links(&self, leader: NodeId, own: Fitness) -> (Duration, Duration) {
+        // Queues come and go, so a round trip that varies much says little of the distance.
+        let steady = |it: RoundTrip| it.least.saturating_sub(it.usual.saturating_sub(it.least));
+        let way = self.way(leader, steady, own.to_majority.least);
+        let usual = self.way(leader, |it| it.usual, own.to_majority.least);
+        let mean = |at: usize| {
+            self.log_waits.iter().map(|it| it[at]).sum::<Duration>() / LOG_WAITS_KEPT as u32
+        };
+        let log = mean(0) + if mean(0) >= TRANSIT_MIN { mean(1) } else { Duration::ZERO };
+        (way, usual.saturating_sub(way) + log)
     }
 
     fn work(&self, now: Duration, id: NodeId) -> Option<Duration> {
@@ -184,9 +189,9 @@ impl Placement {
         let own_work = self.work(now, leader);
         let waits = lags.iter().filter_map(|(&id, lag)| {
             let fitness = self.fitness(now, id)?;
-            let trip = |to: &Distances| Some(to.round_trips.iter().find(|it| it.0 == id)?.1.usual);
             let wait = Wait {
-                way: self.way(trip, fitness.to_majority.usual),
+                way: self.way(id, |it| it.usual, fitness.to_majority.usual),
+                queues: Duration::ZERO,
                 pauses: 2 * fitness.pause.min(TIME_MAX),
                 work: own_work.map(|own| self.work(now, id).unwrap_or(own)).unwrap_or_default(),
                 lag: lag.map_or(LAG_MAX, |lag| lag.min(LAG_MAX)),
@@ -196,9 +201,17 @@ impl Placement {
         self.waits = waits.collect();
         let Some(own) = self.fitness(now, leader) else { return Vec::new() };
         let followers = self.waits.iter().filter(|(id, _)| **id != leader).map(|(_, it)| *it);
-        let to_majority = self.own_trip_to_majority(now, own);
-        let way = self.way(|gateway| self.shortest_trip(gateway, leader), to_majority);
-        let present = Wait { way, ..self.waits[&leader] }.excused(&Vec::from_iter(followers));
+        let followers = Vec::from_iter(followers);
+        let (way, queues) = self.own_links(leader, own);
+        let measured = Wait { way, queues, ..self.waits[&leader] };
+        self.waits.insert(leader, measured);
+        let mut present = measured.excused(&followers);
+        let gain_min = GAIN_MIN.max(way / 4);
+        let best_way = followers.iter().map(|it| it.way).fold(way, Duration::min);
+        let is_excused = self.probation.excuses(now, present.links() >= best_way + gain_min);
+        if is_excused || now < self.execution_binds_until {
+            (present.way, present.queues) = (best_way, Duration::ZERO);
+        }
 
         let mut due = Vec::new();
         for (&id, voter) in self.voters.iter_mut().filter(|(id, _)| **id != leader) {
@@ -207,13 +220,14 @@ impl Placement {
                 continue;
             };
             let gain = present.total().saturating_sub(wait.total());
-            if gain < GAIN_MIN.max(present.way / 4) {
+            if gain < gain_min {
                 continue;
             }
             voter.gains = gains + gain.min(GAIN_COUNTED_MAX + present.lag);
             if voter.gains >= GAINS_MIN * (1 << voter.offers) && now >= self.stays_until {
                 let (flaw, is_willing) = (present.flaw_beside(*wait), fitness.is_willing);
-                due.push(Better { id, gain, flaw, is_willing });
+                let tries = self.probation.tries().saturating_add(u8::from(flaw == Flaw::Far));
+                due.push(Better { id, gain, flaw, is_willing, tries });
             }
         }
         // A follower's word says nothing of its disk, so those that fail to take the lead take turns.

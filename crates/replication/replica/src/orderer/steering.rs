@@ -1,6 +1,6 @@
 //! Moves the lead to where it serves clients best, holds it where an operator has put it, and says why.
 
-use super::{Orderer, fitness::*, placement::*, wait::Flaw};
+use super::{Orderer, fitness::*, placement::*, tries::Tries, wait::Flaw};
 use crate::board::{Board, Pen, Placing};
 use crate::{Now, peer::*, stage::World};
 use kestrel_consensus::Status;
@@ -10,6 +10,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// A leader that costs every order this much has failed, and no hold keeps it.
 const GAIN_PAST_HOLD: Duration = Duration::from_millis(300);
+/// Requests that wait for this long before the log are held up by something.
+const HELD_UP: Duration = Duration::from_millis(50);
 const UNWILLING: &str = "that one is behind, or has lost the lead of late";
 
 /// Why a leader hands over, and how long its successor is to keep the lead.
@@ -39,13 +41,15 @@ pub(super) struct Steering {
     level: Duration,
     /// The last that it was given.
     pub mandate: Option<Mandate>,
+    pub tries: Tries,
     pub tenure: Option<Tenure>,
 }
 
 impl Steering {
     pub fn new(board: &Board, level: Duration) -> Self {
-        let (gauge, fallen, judge_at, mandate, tenure) = Default::default();
-        Self { gauge, fallen, facts: board.placing.take_pen(), judge_at, level, mandate, tenure }
+        let (gauge, fallen, judge_at, mandate, tries, tenure) = Default::default();
+        let facts = board.placing.take_pen();
+        Self { gauge, fallen, facts, judge_at, level, mandate, tries, tenure }
     }
 }
 
@@ -99,6 +103,10 @@ impl Orderer {
         let (reason, hold) = (cause.describe(self.id), hold.unwrap_or_default());
         if let Some(to) = self.consensus.successor() {
             let mandate = Mandate { term: tenure.term + 1, reason, hold };
+            let count = if let Cause::Better(better) = cause { better.tries } else { 0 };
+            let were_links_full = self.consensus.fills_links();
+            let tries = Tries { term: mandate.term, count, were_links_full };
+            world.to_peer(to, PeerMessage(Body::Tries(tries)));
             return world.to_peer(to, PeerMessage(Body::Mandate(mandate)));
         }
         (tenure.reason, tenure.held_until) = (reason, world.elapsed() + hold);
@@ -136,7 +144,7 @@ impl Orderer {
 
     fn follow_term(&mut self, now: Duration, status: &Status) {
         let leads = (status.leader == Some(self.id)).then_some(status.term);
-        let Steering { gauge, mandate, tenure, .. } = &mut self.steering;
+        let Steering { gauge, mandate, tries, tenure, .. } = &mut self.steering;
         if tenure.as_ref().map(|it| it.term) == leads {
             return;
         }
@@ -147,7 +155,11 @@ impl Orderer {
             let elected = || Mandate { reason: "it won an election".into(), ..Mandate::default() };
             let Mandate { reason, hold, .. } =
                 mandate.take_if(|it| it.term == term).unwrap_or_else(elected);
-            let placement = Placement::new(now, self.consensus.was_handed_over());
+            let tries = if tries.term == term { *tries } else { Tries::default() };
+            if tries.were_links_full {
+                self.consensus.expect_full_links();
+            }
+            let placement = Placement::new(now, tries.count);
             let held_until = now.saturating_add(hold);
             Tenure { term, reason, held_until, placement, is_relieved_by_operator: false }
         });
@@ -157,10 +169,12 @@ impl Orderer {
 
     fn judge(&mut self, now: Duration, own: Fitness, world: &mut dyn World) {
         let Some(tenure) = &mut self.steering.tenure else { return };
-        tenure.placement.round_trips = self.steering.gauge.round_trips(now);
         tenure.placement.hear_fitness(now, self.id, own);
-        if self.consensus.fills_links() {
-            tenure.placement.links_are_full(now);
+        let delay = self.admission.delay(now);
+        let for_room = if self.consensus.fills_links() { delay } else { Duration::ZERO };
+        tenure.placement.log_waits(self.consensus.log_transit(), for_room);
+        if delay >= HELD_UP && self.admission.awaits_execution() {
+            tenure.placement.execution_binds(now);
         }
         if let Some(work) = *self.board.work.get() {
             tenure.placement.hear_work(now, self.id, work);
@@ -181,6 +195,8 @@ impl Orderer {
                 _ if is_held && better.gain < GAIN_PAST_HOLD => {
                     Some("an operator's hand-over holds the lead here")
                 }
+                // Its tries bring such a lead to rest.
+                Flaw::Far if is_level && better.gain >= GAIN_PAST_HOLD => None,
                 _ if !better.is_willing => Some(UNWILLING),
                 // A new leader would cut the window short.
                 _ if is_settling => return,

@@ -1,6 +1,6 @@
 //! The one measure of a leader: what clients would wait under it.
 //!
-//! An order goes from its gateway to the leader, from there to a majority, and back. It needs the leader's
+//! An order goes from its gateway to the leader, from there to a majority, and back. It may queue on those links. It needs the leader's
 //! process twice, to be logged and to be committed. At a boundary, orders and calls also wait until the
 //! leader has executed its log, the last block and the slow block.
 
@@ -11,6 +11,8 @@ use std::time::Duration;
 const PAUSE_TOLERANCE: u32 = 4;
 /// Leading may take up to this fraction of the time of its work.
 const LEADING_DIVISOR: u32 = 4;
+/// A burst can queue for this long on any links.
+const QUEUE_TOLERANCE: Duration = Duration::from_millis(100);
 /// A burst can put any replica this far behind.
 const LAG_TOLERANCE: Duration = Duration::from_millis(600);
 
@@ -28,6 +30,8 @@ pub(crate) struct Work {
 pub(super) struct Wait {
     /// For messages to travel.
     pub way: Duration,
+    /// For requests and entries to get through its links. Only a leader's carry any.
+    pub queues: Duration,
     /// For its process to run.
     pub pauses: Duration,
     /// For a block and a boundary.
@@ -58,7 +62,11 @@ impl Flaw {
 
 impl Wait {
     pub fn total(self) -> Duration {
-        self.way + self.pauses + self.work + self.lag
+        self.links() + self.pauses + self.work + self.lag
+    }
+
+    pub fn links(self) -> Duration {
+        self.way + self.queues
     }
 
     /// The leader's, less what leading or a crowded host would do to any of these followers too.
@@ -73,9 +81,12 @@ impl Wait {
         // On a crowded host, some follower is always quicker than the rest.
         let luck = usual_work - sorted(|it| it.work, 0);
         let leading = self.work.saturating_sub(usual_work).min(self.work / LEADING_DIVISOR);
+        let crowding = usual_pauses * PAUSE_TOLERANCE;
         Self {
             way: self.way,
-            pauses: self.pauses.saturating_sub(usual_pauses * PAUSE_TOLERANCE),
+            // Messages also queue while either end does not run.
+            queues: self.queues.saturating_sub(QUEUE_TOLERANCE + self.pauses + crowding),
+            pauses: self.pauses.saturating_sub(crowding),
             work: (self.work - leading).saturating_sub(luck),
             lag: self.lag.saturating_sub(LAG_TOLERANCE),
         }
@@ -83,7 +94,7 @@ impl Wait {
 
     pub fn flaw_beside(self, other: Self) -> Flaw {
         let parts = [
-            (self.way.saturating_sub(other.way), Flaw::Far),
+            (self.links().saturating_sub(other.links()), Flaw::Far),
             (self.work.saturating_sub(other.work), Flaw::Slow),
             (self.pauses.saturating_sub(other.pauses), Flaw::Starved),
             (self.lag.saturating_sub(other.lag), Flaw::Behind),

@@ -25,8 +25,8 @@ pub(super) struct Probes {
     reach: Option<Reach>,
     /// How long the last answer took.
     took: Duration,
-    /// These are at least half of [`PROBE_EVERY`] apart, however many queries there are.
-    pub recent: RoundTrips,
+    /// Whether that was a serving replica's. The wait for any other's is begun anew all the time.
+    is_timed: bool,
     sampled_at: Duration,
 }
 
@@ -35,6 +35,16 @@ impl Probes {
     pub fn round_trip(&self, now: Duration) -> Duration {
         let waiting_since = self.sent_at.filter(|_| self.is_awaited);
         self.took.max(waiting_since.map_or(Duration::ZERO, |at| now.saturating_sub(at)))
+    }
+
+    /// The round trip, if one is due to be noted. They go by the clock, so that a link which answers seldom, or no
+    /// more, soon shows as slow.
+    pub fn sample(&mut self, now: Duration) -> Option<Duration> {
+        let is_due = self.is_timed && now >= self.sampled_at + PROBE_EVERY;
+        is_due.then(|| {
+            self.sampled_at = now;
+            self.round_trip(now)
+        })
     }
 }
 
@@ -56,7 +66,7 @@ impl Uplink {
         last.filter(|_| count >= majority)
     }
 
-    fn hears_majority(&self, now: Duration) -> bool {
+    pub(super) fn hears_majority(&self, now: Duration) -> bool {
         self.majority_reach(now, |_| true).is_some()
     }
 
@@ -69,11 +79,7 @@ impl Uplink {
     pub(super) fn logged(&mut self, now: Duration, node: NodeId, id: u64, reach: Option<Reach>) {
         if let Some(Link { probes, pulse, .. }) = self.links.get_mut(&node) {
             probes.took = now.saturating_sub(probes.sent_at.unwrap_or(now));
-            // Otherwise the wait for this answer has been begun anew.
-            if pulse.serves && now >= probes.sampled_at + PROBE_EVERY / 2 {
-                probes.recent.add(probes.took);
-                probes.sampled_at = now;
-            }
+            probes.is_timed = pulse.serves;
             (probes.is_awaited, probes.answered, probes.reach) = (false, id, reach);
         }
         self.put_queries(now);

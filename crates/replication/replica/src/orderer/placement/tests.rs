@@ -11,6 +11,8 @@ struct Seen {
     to_majority: u64,
     /// What its usual round trips have over its shortest.
     jitter: u64,
+    /// How long requests wait for its links to a majority, if it leads.
+    log: u64,
     pause: u64,
     block: u64,
     boundary: u64,
@@ -28,7 +30,7 @@ struct Trial<F> {
 
 impl<F: Fn(u64, u64) -> Seen> Trial<F> {
     fn new(traffic: [u32; 2], seen: F) -> Self {
-        Self { placement: Placement::new(ms(0), false), traffic, seen, now: ms(0) }
+        Self { placement: Placement::new(ms(0), 0), traffic, seen, now: ms(0) }
     }
 
     fn judge(&mut self) -> Option<Better> {
@@ -39,8 +41,10 @@ impl<F: Fn(u64, u64) -> Seen> Trial<F> {
         for (at, bytes_per_s) in self.traffic.into_iter().enumerate() {
             let round_trips =
                 (1..=5).map(|id| (NodeId(id), trip(id, seen(id).to_gateways[at]))).collect();
-            placement.hear_gateway(now, LinkId(at as u64), Distances { round_trips, bytes_per_s });
+            let link = (NodeId(1), LinkId(at as u64));
+            placement.hear_gateway(now, link, Distances { round_trips, bytes_per_s });
         }
+        placement.log_waits(ms(seen(1).log / 3), ms(seen(1).log * 2 / 3));
         for id in 1..=5 {
             let Seen { to_majority, pause, block, boundary, .. } = seen(id);
             let (to_majority, pause) = (trip(id, to_majority), ms(pause));
@@ -100,15 +104,34 @@ fn queues_on_a_busy_machine_are_no_distance() {
 }
 
 #[test]
-fn an_overloaded_leader_is_not_taken_to_be_far_from_its_gateways() {
-    let mut trial = Trial::new([0, 0], |id, at| Seen {
-        to_gateways: [if id == 1 && at > 200 { 900 } else { 0 }; 2],
-        ..Seen::default()
-    });
-    trial.placement.round_trips.insert(NodeId(2), RoundTrip::default());
-    assert!(trial.next_move().is_none());
-    trial.placement.round_trips.insert(NodeId(2), RoundTrip { least: ms(900), usual: ms(900) });
-    assert!(trial.next_move().is_some(), "one that is as far from its peers is");
+fn a_leader_that_is_slow_to_reach_makes_way_unless_requests_wait_for_execution_anyway() {
+    let moves_at = |execution_binds| {
+        let far =
+            |id, _| Seen { to_gateways: [if id == 1 { 900 } else { 0 }; 2], ..<_>::default() };
+        let mut trial = Trial::new([0, 0], far);
+        let moves = |_: &u64| {
+            if execution_binds {
+                trial.placement.execution_binds(trial.now);
+            }
+            trial.judge().is_some()
+        };
+        (200..60_000).step_by(200).find(moves)
+    };
+    assert_eq!([false, true].map(moves_at), [Some(2_600), None]);
+}
+
+#[test]
+fn a_leader_makes_way_if_requests_keep_queueing_on_either_of_its_links_unless_all_are_starved() {
+    let leader = |seen: Seen| move |id, _| if id == 1 { seen } else { Seen::default() };
+    for seen in [Seen { jitter: 300, ..<_>::default() }, Seen { log: 600, ..<_>::default() }] {
+        let (at, better) = verdict([1, 1], leader(seen)).unwrap();
+        assert_eq!((at, better.flaw, better.tries), (2_600, Flaw::Far, 1));
+        assert!(verdict([1, 1], |id, at| Seen { pause: 60, ..leader(seen)(id, at) }).is_none());
+        let bursts =
+            |id, at| if at % 4_000 < 1_500 { leader(seen)(id, at) } else { <_>::default() };
+        assert!(verdict([1, 1], bursts).is_none());
+    }
+    assert!(verdict([1, 1], leader(Seen { log: 90, ..<_>::default() })).is_none());
 }
 
 #[test]
@@ -176,22 +199,16 @@ fn a_follower_that_does_not_take_the_lead_makes_room_for_the_next_a_second_later
 }
 
 #[test]
-fn links_that_fill_under_the_successor_too_move_the_lead_no_further() {
-    let moves = |was_handed_over, full_from| {
-        let seen = move |id, at| {
-            let to_majority = if id == 1 && at >= full_from { 400 } else { 1 };
-            Seen { to_majority, ..Seen::default() }
-        };
+fn links_that_fill_under_every_leader_move_the_lead_twice_and_then_hardly_ever() {
+    let stays_s = |tries, full_from| {
+        let seen =
+            move |_, at| Seen { log: if at >= full_from { 600 } else { 0 }, ..<_>::default() };
         let mut trial = Trial::new([1, 1], seen);
-        trial.placement = Placement::new(ms(0), was_handed_over);
-        (0..300).any(|_| {
-            if trial.now >= ms(full_from) {
-                trial.placement.links_are_full(trial.now);
-            }
-            trial.judge().is_some()
-        })
+        trial.placement = Placement::new(ms(0), tries);
+        let better = (0..10_000).find_map(|_| trial.judge()).unwrap();
+        (trial.now.as_secs(), better.tries)
     };
-    assert!(moves(false, 1_000), "another replica's links may carry more");
-    assert!(!moves(true, 1_000));
-    assert!(moves(true, 20_000), "these links have become narrow since");
+    let in_a_row = [0, 1, 2, 3, 4].map(|tries| stays_s(tries, 1_000));
+    assert_eq!(in_a_row, [(3, 1), (7, 2), (122, 3), (1_802, 4), (1_802, 5)]);
+    assert_eq!(stays_s(4, 6_000), (8, 1), "these links have become narrow since");
 }
