@@ -105,7 +105,10 @@ impl Exchange {
                 (account.own_limits, account.family_limits) = value.versioned();
             }
             b'd' => _ = self.discredited.insert(stake, value.next()),
-            b'e' => _ = self.inherited.exit_dooms.insert(stake, value.next()),
+            b'e' => {
+                _ = self.inherited.exit_dooms.insert(stake, (value.next(), value.next_if_any()))
+            }
+            b'g' => _ = self.inherited.missed_marks.insert(market, value.versioned()),
             b'f' => {
                 let counting = self.inherited.totals_counting.get(&stake).copied().unwrap_or(0);
                 let mut funded: [i128; 3] = value.next();
@@ -113,7 +116,13 @@ impl Exchange {
                 self.account_mut(who).wallet.stake_mut(market).funded = funded;
             }
             b'k' => {
-                let all = value.versioned::<Vec<(Bracket, u64)>>().into_iter();
+                let all = value.versioned::<Vec<(Bracket, u64)>>();
+                for ((bracket, _), marks) in all.iter().zip(value.next_if_any::<Vec<u64>>()) {
+                    self.inherited
+                        .opened_after
+                        .extend(bracket.exits().map(|it| ((who, it), marks)));
+                }
+                let all = all.into_iter();
                 self.brackets.insert(stake, all.map(|(it, open)| (it, open.into())).collect());
             }
             b'l' => _ = value.rest(),
@@ -173,7 +182,9 @@ impl Exchange {
         let like_it = doom.and_then(|it| it.1[side as usize][usize::from(reduce_only)]);
         let like_it = like_it.filter(|cut| covers(cut) && extras.trigger.is_none());
         let reason = like_it.or(all).map(|cut| cut.1);
-        let ended = exit_dooms.get(&(owner, market)).map(|it| it[side as usize]);
+        let ended =
+            exit_dooms.get(&(owner, market)).filter(|it| !it.1[side as usize].contains(&id));
+        let ended = ended.map(|it| it.0[side as usize]);
         let left_over = ended.filter(|last| reduce_only && id <= *last);
         let doom = Doom { reason, is_by_cancel_all: all.is_some(), is_new: false, left_over };
         self.insert(Live {
@@ -191,7 +202,10 @@ impl Exchange {
 
     /// Puts the newest rules in force after `earlier` ones, once every record is in.
     pub fn activate(&mut self, earlier: Rules) {
-        self.inherited = Inherited::default();
+        let Inherited { missed_marks, opened_after, .. } = std::mem::take(&mut self.inherited);
+        for (market, row) in missed_marks {
+            self.inherit_missed_marks(market, row, &opened_after);
+        }
         if earlier < Rules(7) {
             self.inherit_shares();
         }
@@ -232,6 +246,8 @@ impl Exchange {
 
 /// The last order that is doomed among some, and why.
 type Cut = (OrderId, RemoveReason);
+/// By side, the last exit that is doomed, and those before it that stay.
+type ExitDoom = ([OrderId; 2], [Vec<OrderId>; 2]);
 /// Those of a stake's resting orders, by side and by whether they are reduce-only.
 type RestingCuts = [[Option<Cut>; 2]; 2];
 
@@ -243,9 +259,12 @@ pub struct Inherited {
     /// What a cancel-all covers, and what has been doomed since.
     dooms: BTreeMap<(AccountId, MarketId), (Cut, RestingCuts)>,
     /// The last doomed exit of an ended position, by side.
-    exit_dooms: BTreeMap<(AccountId, MarketId), [OrderId; 2]>,
+    exit_dooms: BTreeMap<(AccountId, MarketId), ExitDoom>,
     /// The orders that are asleep or due, with that kind of note.
     stages: std::collections::BTreeSet<(OrderId, u8)>,
+    missed_marks: BTreeMap<MarketId, triggers::MissedMarks>,
+    /// For a bracket's exit, how many marks its market had missed when it last had nothing to close.
+    opened_after: BTreeMap<(AccountId, ClientOrderId), u64>,
 }
 
 fn inherit_market(value: &mut Reader) -> Market {

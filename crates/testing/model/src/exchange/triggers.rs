@@ -21,6 +21,11 @@ pub struct Search {
     begins_again: bool,
 }
 
+/// As rules 7 stored them: how many marks are forgotten, the others with the last order id at each, and the search.
+pub type MissedMarks = (u64, Vec<(Ticks, OrderId)>, Option<(u32, (AccountId, StoredPlace))>);
+/// Whether it is due, waits or sleeps, whether it fires downwards, the rank of its level, and its id.
+type StoredPlace = ((u8, u8), u32, OrderId);
+
 fn place_of(live: &Live) -> Place {
     let rank = |(up, level): (bool, i64)| {
         (live.is_asleep, !live.is_due, !up, if up { level } else { -level }, live.id)
@@ -159,6 +164,36 @@ impl Exchange {
             self.missed_orders.extend(left.iter().map(|it| it.id));
             let search = self.searches.entry(market).or_default();
             search.begins_again = search.next.is_some();
+        }
+    }
+
+    pub(super) fn inherit_missed_marks(
+        &mut self,
+        market: MarketId,
+        (forgotten, marks, search): MissedMarks,
+        opened_after: &BTreeMap<(AccountId, ClientOrderId), u64>,
+    ) {
+        let next = search.map(|(_, (who, ((stage, down), rank, id)))| {
+            let level = if down == 0 { i64::from(rank) } else { -i64::from(!rank) };
+            (who, Some((stage == 2, stage != 0, down != 0, level, id)))
+        });
+        let begins_again = search.is_some_and(|it| (it.0 as usize) < marks.len());
+        self.searches
+            .extend((!marks.is_empty()).then_some((market, Search { next, begins_again })));
+        for live in self.waiting(market) {
+            let first = opened_after.get(&(live.owner, live.order.client_id)).copied();
+            let later = marks.iter().skip(first.unwrap_or(0).saturating_sub(forgotten) as usize);
+            let reaches = |mark: i64| {
+                firing(&live).is_some_and(|(up, at)| if up { mark >= at } else { mark <= at })
+            };
+            let mut later = later.filter(|it| live.id <= it.1);
+            if !live.is_due
+                && !is_unfinished(&live)
+                && self.open_for(live) != Some(0)
+                && later.any(|it| reaches(it.0.0.into()))
+            {
+                self.missed_orders.insert(live.id);
+            }
         }
     }
 
