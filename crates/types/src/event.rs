@@ -287,7 +287,7 @@ pub enum Event {
     Receipt(Box<Receipt>),
     /// Consequence: the reference under which money has just moved, or had moved before.
     Moved(Box<Moved>),
-    /// Consequence: what the account holds. It comes once a day, soon after midnight UTC.
+    /// Consequence: what the account holds. It comes soon after each midnight UTC, and after a step back of the time.
     Balance(Box<Balance>),
     /// Consequence, for the venue's account: the markets whose worth changed in this block.
     Marked(Box<[Marked]>),

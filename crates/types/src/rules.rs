@@ -204,6 +204,12 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// A step back of the time marks every market and begins a round of balances, as a midnight does. So all accounts'
+    /// records agree on where a day began.
+    pub fn marks_steps_back(self) -> bool {
+        self >= Self(8)
+    }
+
     /// A replica that joins late carries [stricter settings and closings](crate::Amends::actions) over, as the founders
     /// of a restore do. Before, it only listed them.
     pub fn carries_settings_late(self) -> bool {

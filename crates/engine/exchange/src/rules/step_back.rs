@@ -11,6 +11,7 @@ impl Engine {
         assert!(to < from, "a step back goes back");
         self.venue.stepped_back.furthest = self.venue.stepped_back.furthest.max(from);
         self.venue.time = to;
+        self.venue.round.opens_day |= self.rules.marks_steps_back();
 
         // Time may have stood still for hours, so the age of a mark from the future is unknown.
         let stale = Millis(to.0.saturating_sub(limits.price_age_max.0).saturating_sub(1));

@@ -90,7 +90,7 @@ pub fn op(text: &str) -> Op {
     }
 }
 
-fn words((account, event): &(AccountId, Event)) -> String {
+pub fn words((account, event): &(AccountId, Event)) -> String {
     let what = match event {
         Event::Placed { order_id, .. } => format!("placed {order_id}"),
         Event::Replaced { order_id, .. } => format!("replaced {order_id}"),

@@ -20,6 +20,16 @@ fn ahead() -> (Desk, u64) {
 }
 
 #[test]
+fn a_step_back_leaves_a_record_of_every_market_and_account() {
+    let (mut desk, now) = ahead();
+    close_at(&mut desk, now);
+    let count =
+        |is_such: fn(&Event) -> bool| desk.out.events.iter().filter(|it| is_such(&it.1)).count();
+    assert_eq!(count(|it| matches!(it, Event::Marked(marks) if marks[0].spec.is_some())), 1);
+    assert_eq!(count(|it| matches!(it, Event::Balance(_))), 4);
+}
+
+#[test]
 fn a_mark_from_the_future_is_stale_until_the_next_price() {
     let (mut desk, now) = ahead();
     close_at(&mut desk, now);
@@ -53,7 +63,10 @@ fn nor_does_it_lessen_the_doubt_in_one_that_has_long_been_stale() {
 fn a_dead_man_switch_keeps_the_time_that_it_had_left() {
     let (mut desk, now) = ahead();
     desk.apply(3, Op::SetDeadMan { at: Some(desk.exchange.time() + Millis(10_000)) });
-    assert_eq!(close_at(&mut desk, now), "1 Funding 125, 2 Funding -125");
+    close_at(&mut desk, now);
+    let told =
+        desk.out.events.iter().filter(|it| !matches!(it.1, Event::Marked(_) | Event::Balance(_)));
+    assert_eq!(Vec::from_iter(told.map(words)), ["1 Funding 125", "2 Funding -125"]);
     assert_eq!(desk.close(9_999), "");
     assert_eq!(desk.close(1), "3 removed 99 DeadMan");
 }

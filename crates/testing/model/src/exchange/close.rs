@@ -129,6 +129,7 @@ impl Exchange {
     fn step_back(&mut self, to: Millis) {
         let from = std::mem::replace(&mut self.now, to);
         self.furthest_time = self.furthest_time.max(from);
+        self.round.opens_day = true;
         let stale = Millis(to.0.saturating_sub(self.limits.price_age_max.0).saturating_sub(1));
         for market in &mut self.markets {
             market.oracle.last_agreed.iter_mut().for_each(|(_, since)| *since = to.min(*since));

@@ -22,7 +22,7 @@ pub struct Period {
 
 pub struct Days<'a> {
     pub client: &'a Client,
-    /// Whose records show the time. A market is marked in the first block past each midnight.
+    /// Whose records show the time. A market is marked in the first block past each midnight, and past each step back.
     pub subjects: Vec<Subject>,
     pub head: BlockHead,
 }

@@ -63,7 +63,7 @@ impl Ledger {
             (Stage::Open, _) => {
                 self.holdings.add(record, markets)?;
                 self.sheet.add_record(record, markets)?;
-                self.is_due |= balance.is_none();
+                self.is_due |= !matches!(record.event, Event::Balance(_) | Event::Moved(_));
             }
             (Stage::Closed, None) => self.holdings.add(record, markets)?,
             (Stage::Closed, Some(_)) => {

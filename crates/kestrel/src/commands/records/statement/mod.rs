@@ -10,6 +10,7 @@ mod holdings;
 mod ledger;
 mod marks;
 mod pass;
+mod retaken;
 mod sheet;
 mod walk;
 
@@ -86,7 +87,7 @@ impl StatementArgs {
 /// The kinds of records that move an account's money, or check it.
 fn kinds_that_count() -> RecordKinds {
     use RecordKind::*;
-    RecordKinds::ALL.without(&[Receipt, Reference, Key, Action, Custody, CustodyStep, Removal])
+    RecordKinds::ALL.without(&[Receipt, Key, Action, Custody, CustodyStep, Removal])
 }
 
 /// What all statements of one command share.
@@ -178,6 +179,9 @@ pub async fn run(args: StatementArgs) -> Result<()> {
     let today = Millis(head.time.0 / DAY_MS * DAY_MS);
     let [first, last] = [args.from, args.to].map(|it| it.or(args.day).unwrap_or(today));
     let period = Days { client, subjects, head }.period(first, last).await?;
+    if period.so_far.is_some() && args.out.is_some() {
+        remark!("The period is not over, so these statements end at {}.", time_text(period.to));
+    }
     let job =
         Job { client, markets, period, progress: args.progress()?, failed: RefCell::default() };
 

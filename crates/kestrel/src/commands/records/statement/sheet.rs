@@ -1,6 +1,6 @@
 //! A statement's lines, as a table, CSV or JSON.
 
-use super::{days::Period, holdings::Unsettled, time_text};
+use super::{days::Period, holdings::Unsettled, retaken::Retaken, time_text};
 use crate::markets::Markets;
 use crate::output::{describe_reason, money, table, word};
 use anyhow::Result;
@@ -146,14 +146,15 @@ pub struct Sheet {
     /// Only a table waits for all its lines, since they decide its columns' widths.
     rows: Vec<[String; 9]>,
     opening: Unsettled,
+    retaken: Retaken,
     /// At the opening, and after the last line.
     pub equities: [Atoms; 2],
 }
 
 impl Sheet {
     pub fn new(form: Form) -> Self {
-        let (text, rows, opening, equities) = Default::default();
-        Self { form, text, rows, opening, equities }
+        let (text, rows, opening, retaken, equities) = Default::default();
+        Self { form, text, rows, opening, retaken, equities }
     }
 
     pub fn open(&mut self, time: Millis, collateral: Atoms, unsettled: Unsettled) -> Result<()> {
@@ -165,9 +166,20 @@ impl Sheet {
         self.add(Line::summary(time, "opening", Atoms::ZERO))
     }
 
-    /// Adds a line, if the record moves money.
+    /// Adds a line if the record moves money, or one for each withdrawal that it takes again.
     pub fn add_record(&mut self, record: &Recorded, markets: &Markets) -> Result<()> {
-        Line::of(record, markets).map_or(Ok(()), |line| self.add(line))
+        let shares = self.retaken.shares_of(record);
+        let Some(mut line) = Line::of(record, markets) else { return Ok(()) };
+        for share in &shares {
+            let detail = format!("taken again by a restore under reference {}", share.reference);
+            line.change += share.amount;
+            self.add(Line {
+                detail,
+                block: line.block,
+                ..Line::summary(line.time, &word(share.kind), -share.amount)
+            })?;
+        }
+        if shares.is_empty() || line.change != Atoms::ZERO { self.add(line) } else { Ok(()) }
     }
 
     pub fn close(&mut self, period: &Period, unsettled: Unsettled) -> Result<()> {
@@ -208,5 +220,46 @@ impl Sheet {
         let mut writer = csv::WriterBuilder::new().buffer_capacity(256).from_writer(&mut self.text);
         writer.write_record(cells)?;
         Ok(writer.flush()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_withdrawal_that_a_restore_takes_again_has_its_line() {
+        let named = |name: &str, amount| {
+            let funds = Funds::RequestWithdrawal {
+                amount: Atoms(amount),
+                destination: "DE02".parse().unwrap(),
+            };
+            let movement = Movement { reference: name.parse().unwrap(), funds };
+            Event::Moved(
+                Moved { movement, account: AccountId(1), block: BlockNumber(1), repeat: false }
+                    .into(),
+            )
+        };
+        let sum = |it: i128| Event::Transfer {
+            amount: Atoms(-it).into(),
+            reason: TransferReason::WithdrawalRequested,
+        };
+        let blocks = [
+            vec![sum(7), named("plain", 7), sum(9), named("another", 9)],
+            vec![named("a", 200), named("b", 300), named("c", 400), sum(600)],
+            vec![sum(300)],
+        ];
+        let mut sheet = Sheet::new(Form::Table);
+        for (number, events) in (1..).map(BlockNumber).zip(blocks) {
+            let place = RecordPlace::before(BlockId { number, lane: Lane::Fast });
+            for event in events {
+                sheet
+                    .add_record(&Recorded { place, time: Millis(0), event }, &Markets(Vec::new()))
+                    .unwrap();
+            }
+        }
+        let lines = sheet.rows.iter().map(|it| (it[4].rsplit(' ').next().unwrap(), it[7].clone()));
+        let expected = [("", 7), ("", 9), ("a", 200), ("b", 300), ("c", 100), ("", 300)];
+        assert_eq!(Vec::from_iter(lines), expected.map(|(detail, it)| (detail, money(Atoms(-it)))));
     }
 }
