@@ -7,6 +7,6 @@
 **Fix.** A name is refused if it is a number with an exponent or a spreadsheet's error, and a new market if it is a word for totals. A cell that could not be decoded names the encoding.
 Refusing every file that is not UTF-8 would also refuse those whose only odd bytes are customers' names in an ignored column.
 
-**Limit.** A reference that has lost its leading zeros, or its digits past the fifteenth, looks like any other.
+**Limit.** A reference that has lost its leading zeros looks like any other.
 
 **Test.** `what_a_spreadsheet_has_added_or_mangled_is_refused_with_its_cause`.

@@ -202,7 +202,7 @@ fn describe_guards(it: Guards) -> String {
     )
 }
 
-fn describe_terms(terms: &MarketTerms, position_max: String) -> String {
+pub fn describe_terms(terms: &MarketTerms, position_max: String) -> String {
     format!(
         "leverage up to {}, maintenance {}, backstop {}, liquidation fee {}, maker fee {}, taker fee {}, positions up to {position_max}",
         terms.leverage_max,

@@ -1,6 +1,6 @@
 //! The operator's and the oracle's commands. Each goes through the log.
 
-use super::key::parse_public_key;
+use super::key::{check_is_a_wallets, parse_public_key};
 use super::new_key::{self, Opening};
 use super::reference::{self, ReferenceArg};
 use super::*;
@@ -457,7 +457,9 @@ pub async fn run(command: AdminCommand, Plain { output, connect }: Plain) -> Res
         AdminCommand::WithdrawFees { amount, reference } => {
             move_money(Funds::WithdrawFees(amount), reference).await
         }
-        AdminCommand::Import(args) => return import::run(&sender.client, args, output).await,
+        AdminCommand::Import(args) => {
+            return import::run(&sender.client, &connect.config()?.id, args, output).await;
+        }
         AdminCommand::Operator(it) => return operators::run(&sender, it, &connect, output).await,
         AdminCommand::Closing(it) => return closing::run(&sender, it, output).await,
         AdminCommand::Recovery(it) => return recovery::run(&sender, it, output).await,
@@ -535,6 +537,8 @@ async fn open_account(
     connect: &ConnectArgs,
     output: Output,
 ) -> Result<()> {
+    let cluster = connect.config()?.id;
+    opening.owners.iter().try_for_each(|it| check_is_a_wallets(*it, &cluster))?;
     if let Some(path) = new_key {
         return new_key::open_account(sender, opening, &path, output).await;
     }

@@ -161,12 +161,45 @@ async fn record_operators(mut config: ClusterConfig, operators: Vec<OperatorKey>
     Ok(())
 }
 
+/// Refuses a key that nobody can hold, since money under it would be lost.
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {
-    let bytes = hex::decode(text.trim().to_lowercase().trim_start_matches("0x"))?;
-    (bytes[..].try_into().map(PublicKey::Ed25519))
+    let text = text.trim();
+    let digits = ["0x", "0X"].iter().find_map(|it| text.strip_prefix(it)).unwrap_or(text);
+    let bytes = hex::decode(digits)?;
+    let key = (bytes[..].try_into().map(PublicKey::Ed25519))
         .or(bytes[..].try_into().map(PublicKey::Address))
         .ok()
-        .context("a public key has 64 hex digits, and an address 40")
+        .context("a public key has 64 hex digits, and an address 40")?;
+    anyhow::ensure!(bytes.iter().any(|it| *it != 0), "nobody can sign for a key that is all zeros");
+    anyhow::ensure!(
+        matches!(key, PublicKey::Ed25519(_)) || passes_checksum(digits),
+        "the capitals in the address {text} do not fit its digits, so it is mistyped"
+    );
+    Ok(key)
+}
+
+/// Refuses the address that stands for an account of this venue.
+pub fn check_is_a_wallets(key: PublicKey, cluster: &[u8]) -> Result<()> {
+    let PublicKey::Address(address @ [.., a, b, c, d]) = key else { return Ok(()) };
+    let account = AccountId(u32::from_be_bytes([a, b, c, d]));
+    anyhow::ensure!(
+        kestrel_http::account_address(cluster, account).0 != address,
+        "{} is the own address of account {account}, for which no wallet can sign",
+        public_text(key)
+    );
+    Ok(())
+}
+
+/// By EIP-55, the case of an address's letters is a checksum, unless all have one case.
+fn passes_checksum(digits: &str) -> bool {
+    use sha3::{Digest, Keccak256};
+    let lower = digits.to_lowercase();
+    let hash = hex::encode(Keccak256::digest(&lower));
+    let with_case = |(digit, of_hash): (char, char)| {
+        if of_hash >= '8' { digit.to_ascii_uppercase() } else { digit }
+    };
+    let checked = String::from_iter(lower.chars().zip(hash.chars()).map(with_case));
+    [checked, digits.to_uppercase(), lower].iter().any(|it| it == digits)
 }
 
 pub fn public_text(key: PublicKey) -> String {

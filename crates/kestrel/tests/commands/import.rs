@@ -22,6 +22,7 @@ fn an_import_is_checked_whole_and_adds_nothing_twice() {
          admin import markets bad.csv !> line 6: it is listed with another lot
          admin import markets bad.csv !> line 7: a name has up to 32
          admin import markets markets.csv --dry-run => 2 would be added; 0 already there
+         admin import markets markets.csv --dry-run => taker fee 0.05%
          admin import markets markets.csv => 2 added; 0 already there
          admin import markets markets.csv => 0 added; 2 already there
          admin terms DOGE --maker-fee=-0.0001 => maker fee -0.01%, taker fee 0.05%",
@@ -99,6 +100,7 @@ fn what_a_spreadsheet_has_added_or_mangled_is_refused_with_its_cause() {
         ("accounts", accounts("1.23457E+11"), "line 2: `1.23457E+11` looks like a number that"),
         ("accounts", accounts("\"1,23457E+11\""), "looks like a number that a spreadsheet"),
         ("accounts", accounts("1e+15"), "looks like a number that a spreadsheet"),
+        ("accounts", accounts("123456789012345000"), "has only zeros after those"),
         ("accounts", accounts("#REF!"), "`#REF!` is a spreadsheet's error"),
         ("accounts", accounts("Err:502"), "`Err:502` is a spreadsheet's error"),
         ("accounts", accounts("'00123"), "begins with a spreadsheet's mark of text"),
@@ -117,4 +119,26 @@ fn what_a_spreadsheet_has_added_or_mangled_is_refused_with_its_cause() {
     );
     std::fs::write(dir.path().join("rows.csv"), accounts("12E45")).unwrap();
     up.play("admin import accounts rows.csv --dry-run => 1 would be added");
+}
+
+#[test]
+fn no_account_is_funded_for_an_owner_that_nobody_can_sign_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path());
+    let own = up.json("permission list")["address"].as_str().unwrap().to_owned();
+    for (owner, result) in [
+        (format!("0x{:040}", 0), "!> all zeros"),
+        (format!("{:064}", 0), "!> all zeros"),
+        ("0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAee".into(), "!> so it is mistyped"),
+        (own, "!> is the own address of account"),
+        ("0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed".into(), "=> 1 would be added"),
+        ("0X5AAEB6053F3E94C9B9A09F33669435E7EF1BEAED".into(), "=> 1 would be added"),
+    ] {
+        std::fs::write(
+            dir.path().join("rows.csv"),
+            format!("reference,owner,deposit\na,{owner},7"),
+        )
+        .unwrap();
+        up.play(&format!("admin import accounts rows.csv --dry-run {result}"));
+    }
 }

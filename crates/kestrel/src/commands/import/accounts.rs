@@ -2,7 +2,7 @@
 
 use super::sheet::{Columns, Row};
 use super::*;
-use crate::commands::key::{parse_public_key, public_text};
+use crate::commands::key::{check_is_a_wallets, parse_public_key, public_text};
 use crate::output::describe_moved;
 use std::collections::HashMap;
 
@@ -14,11 +14,15 @@ const COLUMNS: Columns = Columns {
 const OWNERS_MAX: usize = 16;
 const QUESTIONS_AT_ONCE: usize = 64;
 
-pub async fn check(client: &Client, sheet: &SheetArgs) -> Result<Vec<Numbered<Item>>> {
+pub async fn check(
+    client: &Client,
+    cluster: &[u8],
+    sheet: &SheetArgs,
+) -> Result<Vec<Numbered<Item>>> {
     let (mut references, mut keys) = (HashMap::new(), HashMap::new());
     let fees = client.fees(None).await?;
     let mut read_once = |line, row: Row| {
-        let opening = Opening::read(&row, &fees)?;
+        let opening = Opening::read(&row, &fees, cluster)?;
         if let Some(first) = references.insert(opening.reference.clone(), line) {
             bail!("line {first} has the same reference");
         }
@@ -30,6 +34,7 @@ pub async fn check(client: &Client, sheet: &SheetArgs) -> Result<Vec<Numbered<It
     let rows = sheet.read(&COLUMNS)?.into_iter();
     let rows =
         Vec::from_iter(rows.map(|(line, row)| (line, row.and_then(|it| read_once(line, it)))));
+    mangled::check_all_digits_are_there(references.keys().map(Reference::as_str))?;
     ensure!(client.rules().await?.has_references(), QueryError::RulesNotActive);
 
     let accounts = client.directory().await?;
@@ -91,10 +96,11 @@ struct Opening {
 }
 
 impl Opening {
-    fn read(row: &Row, fees: &FeesInfo) -> Result<Self> {
+    fn read(row: &Row, fees: &FeesInfo, cluster: &[u8]) -> Result<Self> {
         let owners = row.text("owner")?.split_whitespace().map(parse_public_key);
         let owners = owners.collect::<Result<Vec<_>>>().context("in `owner`")?;
         ensure!(owners.len() <= OWNERS_MAX, "it has over {OWNERS_MAX} owners");
+        owners.iter().try_for_each(|it| check_is_a_wallets(*it, cluster))?;
         let deposit = row.optional("deposit", parse_money)?.unwrap_or_default();
         let amounts = Atoms::ZERO..=kestrel_exchange::AMOUNT_MAX;
         ensure!(amounts.contains(&deposit), "`deposit` is negative, or too large");

@@ -50,6 +50,20 @@ pub fn check_name(text: &str) -> Result<()> {
     Ok(())
 }
 
+/// A spreadsheet keeps 15 digits of a number, and puts zeros in place of the rest. One name may end so by chance, so
+/// this goes by all that are longer.
+pub fn check_all_digits_are_there<'a>(names: impl Iterator<Item = &'a str>) -> Result<()> {
+    let numbers =
+        names.filter(|it| it.bytes().all(|it| it.is_ascii_digit()) && !it.starts_with('0'));
+    let ends = String::from_iter(numbers.filter_map(|it| it.get(15..)));
+    ensure!(
+        ends.len() < 3 || ends.contains(|it| it != '0'),
+        "every reference of over 15 digits has only zeros after those, as a spreadsheet leaves a number; \
+         format that column as text, and enter it again"
+    );
+    Ok(())
+}
+
 pub fn names_totals(text: &str) -> bool {
     let word = text.trim_end_matches(':').replace([' ', '-', '_'], "").to_lowercase();
     TOTALS.contains(&&*word)

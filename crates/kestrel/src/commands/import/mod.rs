@@ -63,17 +63,35 @@ impl Item {
         Self { name, number, repeat: number.is_some(), op, new_tier: None }
     }
 
+    /// What was read from its row, for the operator to check.
+    fn describe(&self) -> String {
+        match &self.op {
+            Op::Admin(it) if let Admin::ListMarket { spec, .. } = &**it => {
+                let most = spec.sizes().format(spec.terms.position_max.0);
+                crate::actions::describe_terms(&spec.terms, most)
+            }
+            _ => crate::output::money(self.deposit()),
+        }
+    }
+
+    fn tier_to_set(&self) -> Option<Op> {
+        Some(set_tier(AccountId(self.number?), self.new_tier?))
+    }
+
     fn deposit(&self) -> Atoms {
         if let Op::Move(it) = &self.op { it.funds.inflow() } else { Atoms::ZERO }
     }
 }
 
-pub async fn run(client: &Client, args: ImportArgs, output: Output) -> Result<()> {
+pub async fn run(client: &Client, cluster: &[u8], args: ImportArgs, output: Output) -> Result<()> {
     let (rows, header) = match args.kind {
-        Kind::Markets => (markets::check(client, &args.sheet).await?, ["name", "market", ""]),
-        Kind::Accounts => {
-            (accounts::check(client, &args.sheet).await?, ["reference", "account", ""])
+        Kind::Markets => {
+            (markets::check(client, &args.sheet).await?, ["name", "market", "", "terms"])
         }
+        Kind::Accounts => (
+            accounts::check(client, cluster, &args.sheet).await?,
+            ["reference", "account", "", "deposit"],
+        ),
     };
     let mut items = all_good(rows)?;
     let tiers = items.iter().filter(|it| it.new_tier.is_some()).count();
@@ -87,7 +105,8 @@ pub async fn run(client: &Client, args: ImportArgs, output: Output) -> Result<()
     let added = if args.dry_run { "would be added" } else { "added" };
     output.announce(&items, || {
         let state = |it: &Item| if it.repeat { "already there" } else { added }.to_owned();
-        let rows = items.iter().map(|it| [it.name.clone(), or_dash(it.number), state(it)]);
+        let rows =
+            items.iter().map(|it| [it.name.clone(), or_dash(it.number), state(it), it.describe()]);
         let money = match args.kind {
             Kind::Markets => String::new(),
             Kind::Accounts => format!(", with deposits of {}", crate::output::money(deposits)),
@@ -125,14 +144,18 @@ async fn check_key(client: &Client, items: &[Item]) -> Result<()> {
         }
     }
     let mut moved = own.map(|it| it.moved_today).unwrap_or_default();
-    for amount in new.map(Item::deposit) {
+    let (earlier, all) = (moved, new.clone().map(Item::deposit).sum());
+    for item in new {
+        let [amount, all, earlier] = [item.deposit(), all, earlier].map(crate::output::money);
         ensure!(
-            safeguards.is_none_or(|it| it.allow(amount, moved)),
-            "the safeguards ask for {}, so nothing was changed. Leave such deposits out of the file, and \
-             send them with `kestrel admin deposit`",
-            crate::actions::safeguards_text(safeguards)
+            safeguards.is_none_or(|it| it.allow(item.deposit(), moved)),
+            "the safeguards ask for {}, so nothing was changed. The first deposit that needs a second key is \
+             that of `{}`, for {amount}. The file's come to {all}, and this key has moved {earlier} today. Leave \
+             such deposits out of the file, and send them with `kestrel admin deposit`",
+            crate::actions::safeguards_text(safeguards),
+            item.name
         );
-        moved += amount;
+        moved += item.deposit();
     }
     Ok(())
 }
@@ -154,20 +177,24 @@ fn set_tier(account: AccountId, tier: FeeTier) -> Op {
 
 /// A tier can be given only once its account has a number.
 async fn add(client: &Client, items: &mut [Item]) -> Result<()> {
-    send(client, "added", items.iter_mut().filter(|it| !it.repeat).collect()).await?;
-    let tiered = items.iter_mut().filter_map(|item| {
-        item.op = set_tier(AccountId(item.number?), item.new_tier?);
-        Some(item)
-    });
-    send(client, "set the fee tiers of", tiered.collect()).await
+    send(client, "added", items.iter_mut().filter(|it| !it.repeat).collect(), |it| it.op.clone())
+        .await?;
+    let tiered = items.iter_mut().filter(|it| it.tier_to_set().is_some());
+    let tier = |it: &Item| it.tier_to_set().expect("it has one");
+    send(client, "set the fee tiers of", tiered.collect(), tier).await
 }
 
 /// Sends them in order, and gives each its number.
-async fn send(client: &Client, verb: &'static str, mut items: Vec<&mut Item>) -> Result<()> {
+async fn send(
+    client: &Client,
+    verb: &'static str,
+    mut items: Vec<&mut Item>,
+    op: fn(&Item) -> Op,
+) -> Result<()> {
     let mut progress = Progress::new(verb, items.len());
-    let requests = items.chunks_mut(ROWS_PER_REQUEST).map(async |chunk| {
-        (client.request(chunk.iter().map(|it| it.op.clone()).collect()).await, chunk)
-    });
+    let requests = items
+        .chunks_mut(ROWS_PER_REQUEST)
+        .map(async |chunk| (client.request(chunk.iter().map(|it| op(it)).collect()).await, chunk));
     let mut answers = stream::iter(requests).buffered(REQUESTS_AT_ONCE);
     while let Some((ack, chunk)) = answers.next().await {
         let ack = ack.map_err(InDoubt::harmless)?;

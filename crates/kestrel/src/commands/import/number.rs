@@ -31,6 +31,7 @@ fn digits_and_exponent(text: &str) -> (&str, i8) {
 pub fn plain(text: &str, mut places: usize, mark: Option<DecimalMark>) -> Result<String> {
     let sign = if text.starts_with(['-', '−']) { "-" } else { "" };
     let (digits, exponent) = digits_and_exponent(text);
+    let text = text.replace(char::is_whitespace, " ");
     let text = text.escape_debug();
     ensure!(exponent <= 0, "`{text}` may have lost digits; save it without an exponent");
     places += usize::from(exponent.unsigned_abs());
@@ -41,19 +42,25 @@ pub fn plain(text: &str, mut places: usize, mark: Option<DecimalMark>) -> Result
         }
         (None, (one, other)) => one.or(other),
     };
-    let Some((whole, fraction)) = parts else { bail!("`{text}` is not a number such as 1234.5") };
+    let example = if mark == Some(DecimalMark::Comma) { "1234,5" } else { "1234.5" };
+    let Some((whole, fraction)) = parts else {
+        bail!("`{text}` is not a number such as {example}")
+    };
     let whole = format!("{whole:0>width$}", width = places + 1);
     let (whole, shifted) = whole.split_at(whole.len() - places);
     Ok(format!("{sign}{whole}.{shifted}{fraction}").trim_end_matches('.').into())
 }
 
-/// The digits before and after `mark`, if any others stand in groups of three.
+/// The digits before and after `mark`, if any others stand in groups of three. A number has `grouping`
+/// between all its groups, or between none.
 fn split(text: &str, mark: char, grouping: char) -> Reading<'_> {
     let (whole, fraction) = text.split_once(mark).unwrap_or((text, ""));
     let parts_groups = |it: char| it == grouping || it.is_whitespace() || "_'’".contains(it);
     let groups = Vec::from_iter(whole.split(parts_groups));
     let is_grouped = (1..=3).contains(&groups[0].len())
         && !whole.starts_with('0')
+        && (!whole.contains(grouping)
+            || whole.chars().all(|it| it == grouping || !parts_groups(it)))
         && groups[1..].iter().all(|group| group.len() == 3);
     let whole = groups.concat();
     let are_digits = whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
@@ -72,6 +79,7 @@ mod tests {
             assert_eq!(read(text, None).as_deref(), Some("1234.5"), "{text}");
         }
         assert_eq!(read("-1,5E-06", None).as_deref(), Some("-0.0000015"));
+        assert_eq!(read("1\u{a0}234,567", None).as_deref(), Some("1234.567"));
         assert_eq!(read("0.001", None).as_deref(), Some("0.001"));
         assert_eq!(read("1,234", Some(Point)).as_deref(), Some("1234"));
         assert_eq!(read("1,234", Some(Comma)).as_deref(), Some("1.234"));
