@@ -3,7 +3,7 @@
 use crate::folder::Owner;
 use anyhow::{Context, Result, ensure};
 use kestrel_disk::{Disk, RECORDS_FOLDER, RealDisk};
-use kestrel_records::{Cold, Hosts, Location, Store};
+use kestrel_records::{Cold, Hosts, Location, REQUEST_TIMEOUT, Store};
 use kestrel_replica::RecordsConfig;
 use kestrel_types::{BlockId, BlockNumber, DAY_MS, Lineage, Millis};
 use serde::{Deserialize, Serialize};
@@ -63,10 +63,10 @@ impl RecordsArgs {
             let Location::Folder(folder) = own else {
                 anyhow::bail!("--cold-records is for records in a folder")
             };
-            let is_own = matches!(cold, Location::Folder(it) if is_same(it, folder));
-            ensure!(!is_own, "--cold-records names the replica's own folder");
+            let cold = open(cold)?.with_deadline(REQUEST_TIMEOUT).alone(&owner.cluster)?;
+            _ = std::fs::create_dir_all(folder);
+            ensure!(!cold.is_at(folder), "--cold-records names the replica's own folder");
             let after = Millis(u64::from(self.cold_after) * DAY_MS);
-            let cold = open(cold)?.alone(&owner.cluster)?;
             let cold = Cold { store: cold, after, is_durable: self.cold_is_durable };
             store = store.with_cold(cold, owner.replica);
         }
@@ -123,13 +123,6 @@ pub(crate) async fn follow_hosts(linker: kestrel_net::Linker, hosts: Hosts) {
 /// That of a path, or of the nearest folder above it that exists.
 fn volume(path: &Path) -> Option<u64> {
     path.ancestors().find_map(|path| path.metadata().ok()).map(|it| it.dev())
-}
-
-/// Whether two paths lead to one folder, or will once it is made.
-fn is_same(one: &Path, other: &Path) -> bool {
-    _ = std::fs::create_dir_all(other);
-    one == other
-        || one.canonicalize().is_ok_and(|one| other.canonicalize().is_ok_and(|it| it == one))
 }
 
 /// The default place. It is outside the data folder, which an operator moves away or wipes. But if

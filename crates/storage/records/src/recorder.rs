@@ -242,7 +242,7 @@ impl Recorder {
     /// means that the store is away, and the next call tries again.
     pub fn work(&mut self, source: &Source, now: Duration) -> Result<bool> {
         self.records.watch_moving(now);
-        let has_more = self.step(source, now);
+        let has_more = self.step(source, now).or_else(|error| self.do_without_cold(error));
         self.due.add(&(&self.records.covered() | &self.proof.awaited.covered));
         let recordable = source.level_from.map(|it| self.first_part_from(it));
         self.due.update(source, recordable, &self.given_up, now);

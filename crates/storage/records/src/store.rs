@@ -26,9 +26,9 @@
 //! ```
 
 mod bucket;
+mod deadline;
 mod folder;
 mod listing;
-mod neighbours;
 
 use crate::{Cold, Hosts, batch::is_alike, location::Location, part::Part, table::TableFile};
 use anyhow::{Context, Result};
@@ -38,7 +38,7 @@ use folder::Folder;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_types::NodeId;
 use object_store::GetRange;
-use std::{io, sync::Arc};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 /// Where one venue's records are.
 #[derive(Clone)]
@@ -77,6 +77,8 @@ macro_rules! at_home {
     };
 }
 
+mod neighbours;
+
 impl Store {
     /// See [`Self::at_once`].
     pub const REQUESTS_MAX: usize = 16;
@@ -100,7 +102,7 @@ impl Store {
         let home = match location {
             Location::Folder(folder) => {
                 let disk = Arc::new(RealDisk::read_only(&std::path::absolute(folder)?));
-                Home::Folder(Folder { disk, root: venue.into(), writer: None })
+                Home::Folder(Folder::new(disk, venue))
             }
             Location::S3 { bucket, prefix } => Home::Bucket(
                 Bucket::new(bucket, format!("{prefix}/{venue}").trim_matches('/'), variable)?
@@ -113,7 +115,7 @@ impl Store {
     /// A folder of any disk, such as a simulated one.
     pub fn on_disk(disk: Arc<dyn Disk>, folder: &str) -> Self {
         let location = Location::Folder(folder.into());
-        let home = Home::Folder(Folder { disk, root: folder.into(), writer: None });
+        let home = Home::Folder(Folder::new(disk, folder));
         Self::at(home, location)
     }
 
@@ -142,6 +144,24 @@ impl Store {
             folder.writer = Some(writer);
         }
         self
+    }
+
+    /// The same store, whose requests fail after this long even if it is a folder.
+    pub fn with_deadline(mut self, patience: Duration) -> Self {
+        if let Home::Folder(folder) = &mut self.home {
+            folder.deadline = Some(deadline::Deadline::new(patience));
+        }
+        self
+    }
+
+    /// Whether its place is known to be this folder, by any path.
+    pub fn is_at(&self, other: &Path) -> bool {
+        let (Location::Folder(place), Some(folder)) = (&self.location, self.folder()) else {
+            return false;
+        };
+        let (place, is_named) = (place.clone(), place == other);
+        let resolve = || folder.ask(String::new(), move |_, _| place.canonicalize());
+        is_named || other.canonicalize().is_ok_and(|other| resolve().is_ok_and(|it| it == other))
     }
 
     /// Whether it has a cheaper store behind it.
@@ -175,7 +195,10 @@ impl Store {
     /// When the file system made its folder, in nanoseconds. No tool that copies files keeps that.
     pub(crate) fn birth(&self) -> Option<u128> {
         let Location::Folder(place) = &self.location else { return None };
-        let made = place.join(&self.folder()?.root).metadata().ok()?.created().ok()?;
+        let (place, folder) = (place.clone(), self.folder()?);
+        let made = folder
+            .ask(folder.root.clone(), move |_, root| place.join(root).metadata()?.created())
+            .ok()?;
         Some(made.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos())
     }
 

@@ -149,6 +149,18 @@ impl Recorder {
         Ok(())
     }
 
+    /// A step may have failed for want of the cheaper store. Recording then goes on as after a start without that.
+    pub(super) fn do_without_cold(&mut self, error: anyhow::Error) -> Result<bool> {
+        let Records { store, catalog, must_list, .. } = &*self.records;
+        let counts_on_it = catalog.read().as_ref().is_some_and(|it| !it.lacks_cold);
+        if !counts_on_it || store.cold.as_ref().is_none_or(|it| it.store.has(SHARED).is_ok()) {
+            return Err(error);
+        }
+        must_list.store(true, Relaxed);
+        self.tell_at = std::time::Duration::ZERO;
+        Ok(true)
+    }
+
     /// Whether the operator has taken away the file of another run that the alarm names.
     fn is_foreign_gone(&self) -> Result<bool> {
         let Records { store, catalog, .. } = &*self.records;

@@ -14,7 +14,11 @@ const SIGNS: [&str; 3] = [MARKER, HOSTS, "history-0/lineage.json"];
 impl Store {
     /// The same store of a venue, for [`Self::check_is_alone`].
     pub fn alone(self, venue: &str) -> Result<Self> {
-        Ok(Self { place: Some((Self::top(&self.location)?, venue.into()).into()), ..self })
+        let mut place = Self::top(&self.location)?;
+        if let (Home::Folder(place), Some(own)) = (&mut place.home, self.folder()) {
+            place.deadline = own.deadline.clone();
+        }
+        Ok(Self { place: Some((place, venue.into()).into()), ..self })
     }
 
     /// Fails if its venue has yet to use its place, and another has. It writes nothing.
@@ -60,11 +64,6 @@ impl Store {
 
     /// The name of the outer one ends with a slash, unless it is the root.
     fn folders_in(&self, within: &str) -> Result<Vec<String>> {
-        Ok(match &self.home {
-            Home::Folder(it) => {
-                it.disk.folders(format!("{}/{within}", it.root).trim_end_matches('/'))?
-            }
-            Home::Bucket(bucket) => bucket.folders(within)?,
-        })
+        at_home!(self.folders(within))
     }
 }

@@ -246,6 +246,28 @@ fn a_replica_that_has_every_file_starts_without_the_cheaper_store() {
 }
 
 #[test]
+fn recording_goes_on_while_the_folder_hangs_that_old_files_have_moved_to() {
+    let (venue, folders) = (Venue::new(2).run_to(900, 1), [(); 2].map(|()| tempdir().unwrap()));
+    let [own, cold] = folders.each_ref().map(|it| it.path());
+    let (early, late) = venue.blocks.split_at(660);
+    let store = store_in(cold).with_deadline(Duration::from_secs(2));
+    let behind = Cold { store, after: Millis(200 * BLOCK_MS), is_durable: true };
+    let store = store_in(own).with_cold(behind, NodeId(1));
+    let mut mover = Replica::on(1, store, &original()).archiving(early);
+    run(&mut [&mut mover], 0..1);
+    // Opening a pipe hangs until it has a writer.
+    let moved = cold.join(SECOND_PART);
+    std::fs::remove_file(&moved).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&moved).status().unwrap().success());
+    run(&mut [&mut mover], 1..10);
+    mover.append(late);
+    run(&mut [&mut mover], 10..20);
+    let stock = mover.recorder.stock(&mover.source(&[]), <_>::default());
+    assert!(stock.stored.contains(&fast(900)) && stock.nowhere.is_empty());
+    assert!(stock.cold_failure.unwrap().ends_with("it does not answer"));
+}
+
+#[test]
 fn a_drill_writes_nothing_to_a_store_of_the_venue() {
     let (venue, live) = (Venue::new(2).run_to(300, 1), tempdir().unwrap());
     run(&mut [&mut Replica::new(1, live.path(), &original()).archiving(&venue.blocks)], 0..1);
