@@ -6,8 +6,11 @@
 
 **Cause.** No replica has candles then, and each makes them by [one scan](../market-history.md) from the first block.
 
-**Still open.** No fix was built. Reading the last day first is not enough by itself. An answer also needs each market's last earlier price, and must equal that of a replica which has read everything, or one of them counts as wrong.
-A fix needs a query of its own for recent candles, or candles in the backup.
-A second reading found no smaller way. An old folder's tiles cannot simply be kept, since they already hold the abandoned trades, and a candle cannot give a trade back.
+**Fix.** Backups have the candles' files: a single one as they are when it begins, and a continuous one with its first checkpoint of each hour. A replica goes on from files of an earlier timeline if its own keeps every block that any of them has.
+So a restore sums up at most about an hour's trades again, and `--trust-disk` none. A restore to a moment before a single backup's candles, or to the continuous backup's oldest hour, still reads all records.
 
-**Test.** `even_the_newest_candle_is_refused_until_all_old_records_are_read`.
+Two other ways failed on paper. To read the last day first is not enough, since an answer needs each market's last earlier price, and must equal that of a replica which has read everything. An old folder's tiles hold the abandoned trades, and a candle cannot give a trade back.
+
+**Cost.** Up to 500 MB in a single backup, and as much each hour in a continuous one, which adds 1% to its peak figures. With every checkpoint it would have been 13%.
+
+**Tests.** `a_restored_replica_goes_on_from_its_backups_candles_unless_they_have_abandoned_trades`, `both_kinds_of_backup_give_the_candles_back`.

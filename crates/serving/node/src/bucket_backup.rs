@@ -5,7 +5,7 @@
 
 use crate::continuous::{Continuous, Moment};
 use crate::folder::{self, IDENTITY_FILE, Kind, Owner};
-use crate::inventory::PARTS;
+use crate::inventory;
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_disk::RECORDS_FOLDER;
 use kestrel_records::{Location, Store};
@@ -149,7 +149,7 @@ fn names_in(backup: &Store) -> Result<Vec<String>> {
     let mut names = Vec::new();
     backup.list(|name| {
         let is_at_top = top_of(name) == name && ![IDENTITY_FILE, RECORDS_FOLDER].contains(&name);
-        if is_at_top || PARTS.contains(&top_of(name)) {
+        if is_at_top || inventory::folders().any(|it| it == top_of(name)) {
             names.push(name.to_owned());
         }
     })?;

@@ -9,9 +9,14 @@ use kestrel_types::codec;
 use std::{collections::BTreeMap, path::Path};
 
 /// The folders within a data folder or a backup.
-pub(crate) const PARTS: [&str; 3] = ["archive", "checkpoint", "log"];
+const PARTS: [&str; 3] = ["archive", "checkpoint", "log"];
 
-/// The checksum of every file in those.
+/// The same, and that of the candles. Those check themselves, and a backup is whole without them.
+pub(crate) fn folders() -> impl Iterator<Item = &'static str> {
+    PARTS.into_iter().chain([kestrel_records::Chart::FOLDER])
+}
+
+/// The checksum of every file in the [`PARTS`].
 pub(crate) fn checksums(folder: &Path) -> Result<BTreeMap<String, String>> {
     let (disk, mut files) = (RealDisk::read_only(folder), BTreeMap::new());
     for part in PARTS {

@@ -4,7 +4,7 @@ use crate::bucket_backup::Local;
 use crate::continuous::Continuous;
 use crate::currency;
 use crate::folder::{self, IDENTITY_FILE, Kind, Owner};
-use crate::inventory::{self, PARTS, checksums};
+use crate::inventory::{self, checksums};
 use crate::replica::load_threads;
 use crate::saved_records::{Backup, SavedRecords};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -249,7 +249,7 @@ impl Job<'_> {
         for name in [RULES_FILE, DUE_FILE] {
             disk.remove(name).and_then(|()| disk.remove(&format!("{name}.tmp")))?;
         }
-        let parts = PARTS.iter().map(|part| self.to.join(part));
+        let parts = inventory::folders().map(|part| self.to.join(part));
         parts.filter(|part| part.exists()).try_for_each(std::fs::remove_dir_all)
     }
 

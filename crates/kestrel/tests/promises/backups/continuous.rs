@@ -136,6 +136,28 @@ async fn the_order_records_get_an_abandoned_timelines_last_orders_from_the_backu
     until("the last orders", async || reach(".abandoned").filter(|it| *it >= last.0)).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn both_kinds_of_backup_give_the_candles_back() {
+    let (mut site, folder) = (Site::open().await, tempfile::tempdir().unwrap());
+    let place = text(folder.path());
+    site.trade(&[1]).await;
+    // They are first saved after a minute, so this waits for one boundary at a time.
+    while ALL.iter().any(|id| !site.data(*id).join("candles/cursor").exists()) {
+        site.next_boundary(1).await;
+    }
+    site.back_up_running(1, "single").await;
+    site.kill(&ALL);
+    site.start_with(&ALL, &["--backup-to", place]);
+    site.serving(&ALL).await;
+    site.shipped_moment(place).await;
+    site.kill(&ALL);
+    for (name, from) in [("one", text(&site.path("single"))), ("other", place)] {
+        site.restore_to(1, &site.path(name), from, &[]).await.unwrap();
+        let files = std::fs::read_dir(site.path(name).join("candles")).unwrap();
+        assert_eq!(files.count(), 4, "{from} lacks the cursor, or a tile of some length");
+    }
+}
+
 pub(super) async fn shipping_to(place: &str, checkpoint_every: &str) -> Site {
     let flags = [
         "--backup-to",

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use kestrel_archive::{ArchiveReader, Blocks};
 use kestrel_checkpoint::{Manifest, Progress, Request, Transfer, answer};
 use kestrel_disk::{Disk, SimDisk};
-use kestrel_records::{PART_BLOCKS, REGISTER_FILE, Records, Shipper, Store};
+use kestrel_records::{Chart, PART_BLOCKS, REGISTER_FILE, Records, Shipper, Store};
 use kestrel_types::{BlockId, BlockNumber, Lineage, Millis, NodeId};
 use std::{sync::Arc, time::Duration};
 
@@ -277,6 +277,12 @@ impl BaseShipper {
             }
         }
         let name = BaseName { boundary, index: at.index, time: at.cursor.time, upload };
+        if name.has_candles_after(self.newest) {
+            Chart::copy_files(&*self.disk, |path, bytes| {
+                files.push(path.into());
+                place.put(&upload.file(path), &Bytes::from(bytes))
+            })?;
+        }
         let (cluster, lineage) = (self.config.cluster.clone(), self.lineage.clone());
         place.put(&name.name(), &Base { cluster, lineage, manifest, files, archive, recorded })?;
         tracing::info!(%boundary, "has shipped a checkpoint to the backup");

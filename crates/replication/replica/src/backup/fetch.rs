@@ -9,6 +9,7 @@ use kestrel_archive::{Archive, Blocks};
 use kestrel_checkpoint::{Store, Tuning};
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{Body, Log, Options, Position, Witness, Write};
+use kestrel_records::Chart;
 use kestrel_types::{Chunk, Entry, HistoryId, Lineage, Millis};
 use std::sync::Arc;
 
@@ -63,6 +64,10 @@ pub enum Wanted {
 /// How many checkpoints may be damaged before the log from an earlier one is too long to replay.
 const BASES_TRIED: usize = 4;
 
+fn is_of_candles(path: &str) -> bool {
+    path.split('/').next() == Some(Chart::FOLDER)
+}
+
 impl BackupPlace {
     /// Fills an empty folder. Where it ends does not depend on which base it starts from, so every
     /// voter gets the same.
@@ -84,6 +89,9 @@ impl BackupPlace {
         let chosen = chosen.ok_or(Uncovered { before: None, after: first })?;
         let (base, damage) = self.fetch_any_base(&bases[..=chosen], &to)?;
         let history = base.lineage.history();
+        if !matches!(wanted, Wanted::EndOf(_)) {
+            self.fetch_candles(&bases[..=chosen], at.is_some(), &*to)?;
+        }
 
         let head: Option<Head> = self.get_unless_lost(&head_name(history))?;
         let (mut log, _) = Log::open(to, Witness::on(Arc::new(SimDisk::new(0))), log)?;
@@ -128,13 +136,38 @@ impl BackupPlace {
         Err(damage.expect("at least one was tried"))
     }
 
+    /// Those of the last of these bases that has any. They are later than their base, so if the moment `may_precede`
+    /// them, an earlier base's are safer. A replica makes them again if they are too late, damaged or absent.
+    fn fetch_candles(&self, bases: &[BaseName], may_precede: bool, to: &dyn Disk) -> Result<()> {
+        let history = bases[bases.len() - 1].upload.history;
+        let own = Vec::from_iter(bases.iter().copied().filter(|it| it.upload.history == history));
+        let own = &own[..own.len() - usize::from(may_precede && own.len() > 1)];
+        let is_first = |at: &usize| own[*at].has_candles_after(at.checked_sub(1).map(|it| own[it]));
+        for name in (0..own.len()).rev().filter(is_first).take(BASES_TRIED).map(|at| own[at]) {
+            let Some(Base { mut files, .. }) = self.get_unless_lost(&name.name())? else {
+                continue;
+            };
+            files.retain(|it| is_of_candles(it));
+            if !files.is_empty() {
+                let fetched = self.0.at_once(&files, |path| self.fetch_file(name.upload, path, to));
+                return fetched
+                    .map(drop)
+                    .or_else(|why| if why.is::<Lost>() { Ok(()) } else { Err(why) });
+            }
+        }
+        Ok(())
+    }
+
+    fn fetch_file(&self, upload: Upload, path: &str, to: &dyn Disk) -> Result<()> {
+        let is_within = path.split('/').all(|name| !["", ".."].contains(&name));
+        ensure!(is_within, "it names the file {path}, which is outside a data folder");
+        Ok(to.replace(path, &self.get::<Bytes>(&upload.file(path))?)?)
+    }
+
     fn fetch_base(&self, name: BaseName, to: &Arc<dyn Disk>) -> Result<Base> {
         let (base, upload): (Base, _) = (self.get(&name.name())?, name.upload);
-        self.0.at_once(&base.files, |path| {
-            let is_within = path.split('/').all(|name| !["", ".."].contains(&name));
-            ensure!(is_within, "it names the file {path}, which is outside a data folder");
-            Ok(to.replace(path, &self.get::<Bytes>(&upload.file(path))?)?)
-        })?;
+        let needed = Vec::from_iter(base.files.iter().filter(|it| !is_of_candles(it)));
+        self.0.at_once(&needed, |path| self.fetch_file(upload, path, &**to))?;
         Store::install(to.clone(), Tuning::default(), &base.manifest)?;
         let mut archive = Archive::open(to.clone(), u64::MAX)?;
         for first in &base.archive {

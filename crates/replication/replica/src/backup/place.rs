@@ -7,7 +7,7 @@
 //! history-H/fence                      the addresses at which a restore has gone on from it
 //! history-H/relief                     whether a replica that cannot read its checkpoint wants another to ship one
 //! history-H/uploads/U                  says that a replica has begun to fill files/U
-//! history-H/files/U/                   a checkpoint's files, and the archive's last blocks before it
+//! history-H/files/U/                   a checkpoint's files, the archive's last blocks before it, and hourly the candles
 //! history-H/bases/BOUNDARY-INDEX-TIME-U  lists those, and the lineage; written last, and removed first
 //! records/CLUSTER/                     the permanent records, as in any store
 //!
@@ -27,6 +27,8 @@ const VERSION: u32 = 1;
 const CLAIMS: &str = "histories";
 /// The entries of one folder of the log, so that nobody has to list it all.
 pub(super) const FOLDER_ENTRIES: u64 = 1 << 14;
+/// The candles can be a third of a checkpoint. A restore sums up the trades since the last copy again.
+const CANDLES_BOUNDARIES: u64 = 3_600;
 /// A folder may share its volume with a replica, if only because a mount is missing.
 const FREE_BYTES_MIN: u64 = 1 << 30;
 
@@ -147,6 +149,12 @@ impl Upload {
 }
 
 impl BaseName {
+    /// Whether it is the first of its history in an hour's blocks, and so has the candles too.
+    pub fn has_candles_after(self, earlier: Option<Self>) -> bool {
+        let hour = |it: Self| (it.upload.history, it.boundary.0 / CANDLES_BOUNDARIES);
+        earlier.is_none_or(|it| hour(it) != hour(self))
+    }
+
     pub fn last_block(self) -> BlockId {
         crate::board::last_block(self.boundary)
     }

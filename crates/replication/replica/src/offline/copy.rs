@@ -9,7 +9,7 @@ use kestrel_archive::{Archive, Blocks};
 use kestrel_checkpoint::*;
 use kestrel_disk::{Disk, SimDisk};
 use kestrel_log::{HardState, Log, Options, Position, Witness, Write};
-use kestrel_records::REGISTER_FILE;
+use kestrel_records::{Chart, REGISTER_FILE};
 use kestrel_types::{BlockId, Boundary};
 use std::{io, sync::Arc};
 
@@ -53,6 +53,8 @@ impl Copying {
         {
             self.to.replace(RULES_FILE, &rules)?;
         }
+        // Before the log, so that they have no later block.
+        Chart::copy_files(&*self.from, |path, bytes| self.to.replace(path, &bytes))?;
         let records_due = DueFile::read(self.from.clone()).known(true);
         DueFile::read(self.to.clone()).write(records_due.clone());
         let unwitnessed = Witness::on(Arc::new(SimDisk::new(0)));

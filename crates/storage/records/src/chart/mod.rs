@@ -1,6 +1,7 @@
 //! Market history: candles, summed up once from a [scan](crate::scan) of all trades.
 //!
-//! It is an index. Whatever is lost or damaged of it is made again from the archive and the records.
+//! It is an index. Whatever is lost or damaged of it is made again from the archive and the records. That reads
+//! them all, so backups have its files, and a restored replica goes on from those if they have no abandoned block.
 //! Only confirmed blocks reach its files. The few later ones, its *tip*, are read when a query needs them,
 //! and kept block by block, so that an answer is exact for the block that it was asked at.
 
@@ -71,7 +72,23 @@ pub struct Chart {
 }
 
 impl Chart {
-    /// Goes on from what the disk has, if that is intact and of this history.
+    /// Where a data folder has its files.
+    pub const FOLDER: &str = FOLDER;
+
+    /// Gives the path and the bytes of each, while its replica may be running. One that cannot be read is left out.
+    pub fn copy_files<E>(
+        disk: &dyn Disk,
+        mut each: impl FnMut(&str, Vec<u8>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        // The cursor first, so that it is ahead of no tile.
+        let Ok(Some(cursor)) = disk.read(CURSOR_FILE) else { return Ok(()) };
+        for (_, path) in tiles::all_on(disk).unwrap_or_default() {
+            disk.read(&path).ok().flatten().map_or(Ok(()), |bytes| each(&path, bytes))?;
+        }
+        each(CURSOR_FILE, cursor)
+    }
+
+    /// Goes on from what the disk has, if that is intact and this history has all its blocks.
     pub fn open(records: Arc<Records>, archive: ArchiveReader, disk: Arc<dyn Disk>) -> Self {
         let mut this = Self::empty(records, archive, disk);
         _ = this.unless_spoilt(Self::load);
@@ -92,8 +109,15 @@ impl Chart {
         };
         let lineage: Lineage;
         (lineage, self.progress, self.tiles.listed) = unseal(&bytes)?;
-        ensure!(lineage == self.records.lineage, "they are of another history");
         self.saved_at = self.progress.next.number;
+        if lineage != self.records.lineage {
+            let last = crate::part::before(self.tiles.end()?.max(self.progress.next));
+            ensure!(
+                self.records.lineage.keeps(lineage.history_at(last), last),
+                "they are of another history"
+            );
+            self.save()?;
+        }
         Ok(())
     }
 

@@ -42,12 +42,21 @@ impl Tier {
     }
 }
 
-type TileId = (Tier, u64);
+pub type TileId = (Tier, u64);
 /// One market's candles that have trades, by their start.
 type Series = Vec<(Millis, Candle)>;
 
 fn name_of((tier, number): TileId) -> String {
     format!("{FOLDER}/{}m-{number}", tier.0 / MINUTE)
+}
+
+/// The tiles that have files, with their paths.
+pub fn all_on(disk: &dyn Disk) -> io::Result<Vec<(TileId, String)>> {
+    let id_in = |name: &String| {
+        let (minutes, number) = name.split_once("m-")?;
+        Some((Tier(minutes.parse::<u64>().ok()?.checked_mul(MINUTE)?), number.parse().ok()?))
+    };
+    Ok(disk.list(FOLDER)?.iter().filter_map(id_in).map(|id| (id, name_of(id))).collect())
 }
 
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
@@ -134,6 +143,13 @@ impl Tiles {
         };
         tile.is_used = true;
         Ok(tile)
+    }
+
+    /// The block before which all trades in its files lie. A tile can be ahead of the cursor, and unlisted.
+    pub fn end(&self) -> Result<BlockId> {
+        all_on(&*self.disk)?.iter().try_fold(BlockId::FIRST, |end, (id, path)| {
+            Ok(end.max(Tile::read(&*self.disk.open(path)?, *id, Some(MarketId(0)))?.next))
+        })
     }
 
     /// Adds a block's candles, to those tiles that do not have them yet.
