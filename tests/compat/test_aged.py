@@ -333,3 +333,22 @@ def test_a_restore_fails_if_the_replicas_own_bucket_lacks_the_backups_records(
                 bucket.remove_object("venue", str(it.object_name))
         short = restore("short")
         assert short.returncode != 0 and "records between blocks 1 and " in short.stderr
+
+
+class TermsAreLost(Exception):
+    """The one wrong result that counts."""
+
+
+@pytest.mark.xfail(raises=TermsAreLost, strict=True, reason="only its placing tells its terms")
+def test_known_an_old_order_that_ends_loses_its_terms(venue: Venue) -> None:
+    maker, taker, churner = (venue.exchange(it) for it in (6, 7, 2))
+    user = maker.wallet.address
+    (oid,) = rest(maker, "SOL", True, 4, [149.5])
+    age_out(venue, churner, user)
+    taker.order("SOL", False, 4, 149.5, IOC)
+    told = venue.post("/info", {"type": "orderStatus", "user": user, "oid": oid}).json()["order"]
+    assert told["status"] == "filled"
+    listed = venue.post("/info", {"type": "historicalOrders", "user": user}).json()
+    terms = [told["order"][it] for it in ("side", "limitPx", "origSz")]
+    if terms != ["B", "149.5", "4.0"] or told not in listed:
+        raise TermsAreLost(told, listed)
