@@ -150,6 +150,11 @@ fn every_operation_of_version_7_gives_the_same_records_and_updates_again() {
     check("7-every-operation", |disk| contents(disk.clone()) + &replay(disk));
 }
 
+#[test]
+fn every_operation_of_version_8_gives_the_same_records_and_updates_again() {
+    check("8-every-operation", |disk| contents(disk.clone()) + &replay(disk));
+}
+
 /// Account 2 was told of three bids. Then account 1 had 1,100 of the largest size pulled, and 0.5.0 aborted.
 #[test]
 fn a_folder_on_which_pulled_orders_stopped_version_5_opens_with_every_order() {

@@ -48,3 +48,8 @@ fn logs_of_rules_6_replay_as_they_did() {
 fn logs_of_rules_7_replay_as_they_did() {
     replay(include_bytes!("7.zst"), include_str!("7.txt"));
 }
+
+#[test]
+fn logs_of_rules_8_replay_as_they_did() {
+    replay(include_bytes!("8.zst"), include_str!("8.txt"));
+}

@@ -406,9 +406,19 @@ async fn a_continuous_backup_of_version_7_restores_whole() {
     assert_continuous_backup_restores(7).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_and_records_of_version_8_restore_whole() {
+    assert_backup_and_records_restore(8).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_continuous_backup_of_version_8_restores_whole() {
+    assert_continuous_backup_restores(8).await;
+}
+
 #[tokio::test]
 async fn a_killed_replicas_folder_of_each_version_since_5_verifies() {
-    for version in 5..=7 {
+    for version in 5..=8 {
         let copy = tempfile::tempdir().unwrap();
         let folder = copy.path().join("folder");
         copy_folder(&saved(&format!("saved-{version}/folder")), &folder);
