@@ -53,3 +53,8 @@ None of this has been timed.
 - There is a new operation, a new event and two queries, all from rules 8 on. Clients of 0.7.0 read the event as `Done`.
 
 `AvgPx` is still 0 for an order whose earlier fills a connection has not seen. The state has no room for each order's turnover.
+
+## How it is checked
+
+`tests/compat/test_fix_record.py` has a firm trade through lost connections, a frozen gateway, a frozen leader and an archive that ages, and then checks all that it heard. It fails on 0.7.0, and
+on a record to which a second run of an order is added.

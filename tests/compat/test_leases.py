@@ -253,20 +253,28 @@ def test_a_woken_gateway_changes_no_quotes_of_a_maker_that_has_moved(venue: Venu
 def test_a_backlog_keeps_only_a_live_makers_quotes(venue: Venue, is_alive: bool) -> None:
     """A socket has 16 reads under way, and each takes a block. So these last for half a minute."""
     venue.let_marks_last()
-    with closing(Maker(venue)) as maker:
+    with closing(Maker(venue)) as maker, closing(Maker(venue, wallet=TAKER)) as other:
         maker.lease(withinMs=10_000 if is_alive else 2_000)
         maker.bid(ETH, (str(PRICE), "0.01"))
-        for number in range(5_000):
-            read = {"type": "orderStatus", "user": maker.wallet.address, "oid": f"0x{number:032x}"}
-            request = {"type": "info", "payload": read}
-            maker.socket.send(json.dumps({"method": "post", "id": number, "request": request}))
-        taker, end = venue.exchange(TAKER), time.monotonic() + 12
-        maker.socket.settimeout(0.01)
-        while time.monotonic() < end:
-            taker.schedule_cancel(None)
+        end = time.monotonic() + 12
+
+        def fill_every_block() -> None:
+            while time.monotonic() < end:
+                other.send(other.sign("kestrelCancelAll"))
+                time.sleep(0.01)
+
+        with ThreadPoolExecutor() as pool:
+            pool.submit(fill_every_block)
+            for number in range(5_000):
+                read = {
+                    "type": "orderStatus",
+                    "user": maker.wallet.address,
+                    "oid": f"0x{number:032x}",
+                }
+                request = {"type": "info", "payload": read}
+                maker.socket.send(json.dumps({"method": "post", "id": number, "request": request}))
             # Its pings are answered only while it reads.
-            with suppress(websocket.WebSocketTimeoutException):
-                while is_alive and time.monotonic() < end:
-                    maker.socket.recv()
+            while is_alive and time.monotonic() < end:
+                maker.socket.recv()
         venue.let_pass(0.2)
         assert maker.coins() == ["ETH"] * is_alive

@@ -946,6 +946,11 @@ impl Rules {
         self >= Self(6)
     }
 
+    /// The rate limit rejects no account's first empty ladder in a market beyond it. It used to leave those quotes up.
+    pub fn lets_empty_ladders_pass_the_rate(self) -> bool {
+        self >= Self(8)
+    }
+
     /// A close with an earlier time steps the venue's time back. Under version 1 it stood still.
     pub fn time_steps_back(self) -> bool {
         self >= Self(2)

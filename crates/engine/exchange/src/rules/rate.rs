@@ -106,7 +106,21 @@ impl ShardMut<'_> {
             return self.count_ops(id, ladder.weight());
         }
         self.note_ops(id, ladder.weight() - 1);
-        self.count_ops(id, 1)
+        match self.count_ops(id, 1) {
+            Err(_) if ladder.levels() == 0 && self.may_pull_late(id, ladder.market) => Ok(()),
+            counted => counted,
+        }
+    }
+
+    /// An empty ladder is a cancel, but takes a look at every order. Beyond the limit nothing can be placed, so one
+    /// in each market is enough.
+    #[cold]
+    fn may_pull_late(&mut self, id: AccountId, market: MarketId) -> bool {
+        let (stamp, pulls) = &mut self.own.late_pulls;
+        if std::mem::replace(stamp, self.common.block.stamp) != self.common.block.stamp {
+            pulls.clear();
+        }
+        self.common.rules.lets_empty_ladders_pass_the_rate() && pulls.insert((id, market))
     }
 
     #[inline(always)]

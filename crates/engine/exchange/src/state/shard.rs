@@ -62,6 +62,8 @@ pub struct AccountShard {
     pub(super) reducing: BTreeMap<ReducingKey, Slot>,
     /// How many of each account's orders are reduce-only or wait for a trigger.
     pub(super) marginless: foldhash::HashMap<AccountId, u32>,
+    /// A block's stamp, and where accounts have sent an empty ladder in that block beyond their rate limits.
+    pub late_pulls: (u32, BTreeSet<(AccountId, MarketId)>),
     /// By stake, its [lazy ladder](LazyLadders) if it has one.
     pub lazy_ladders: BTreeMap<u32, usize>,
     /// At least the stakes whose brackets a review would change.
@@ -109,6 +111,7 @@ impl AccountShard {
             bookmarks: BTreeMap::new(),
             reducing: BTreeMap::new(),
             marginless: Default::default(),
+            late_pulls: Default::default(),
             lazy_ladders: BTreeMap::new(),
             chosen: BTreeSet::new(),
             past_limits: BTreeSet::new(),

@@ -629,3 +629,24 @@ fn known_a_taker_beats_word_of_a_death_that_misses_the_head_start() {
     run_in(&mut venue, (0, 101), Op::Disconnect { session: SessionId(100), seq: u64::MAX });
     assert!(venue.feed.trades.is_empty(), "the dead maker was filled");
 }
+
+#[test]
+fn beyond_the_rate_limit_one_empty_ladder_still_pulls_a_markets_quotes() {
+    for (rules, first) in [(Rules(7), Some(Reject::RateLimit)), (Rules(8), None)] {
+        let mut venue = Venue::under(rules, 1);
+        let ops_per_block_max = Some(1_000);
+        let limits = Amendment::Limits(SomeLimits { ops_per_block_max, ..SomeLimits::default() });
+        venue.send(AccountId::VENUE, [admin(Admin::Amend(limits))]);
+        let ladder = |levels: u32| {
+            let bids = (1..=levels).map(|it| Level { price: Ticks(MARK - it), lots: Lots(1) });
+            let (first_id, bids) = (ClientOrderId(1), bids.collect());
+            Op::Quote(Ladder { market: MARKET, first_id, bids, asks: Vec::new() }.into())
+        };
+        for _ in 0..2 {
+            venue.send(ALICE, vec![ladder(200); 6]);
+            let pulls = [(); 2].map(|()| rejection(&venue.send(ALICE, [ladder(0)])));
+            assert_eq!(pulls, [first, Some(Reject::RateLimit)]);
+            assert_eq!(venue.account(ALICE).open_orders == 0, first.is_none());
+        }
+    }
+}

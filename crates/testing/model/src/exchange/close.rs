@@ -85,6 +85,7 @@ impl Exchange {
         (self.made_due, self.before_turns) = (0, None);
         (self.steps, self.removals, self.exits, self.dust) = (0, 0, 0, 0);
         self.accounts.values_mut().for_each(|it| (it.ops_in_block, it.met_in_vain) = (0, 0));
+        self.accounts.values_mut().for_each(|it| it.late_pulls.clear());
         self.in_close = false;
     }
 

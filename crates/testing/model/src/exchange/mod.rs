@@ -156,6 +156,8 @@ struct Account {
     master: Option<AccountId>,
     guards: BTreeMap<Option<MarketId>, making::Guard>,
     ops_in_block: usize,
+    /// Where it has sent an empty ladder in this block, beyond its rate limit.
+    late_pulls: Vec<MarketId>,
     met_in_vain: u64,
 }
 
@@ -311,7 +313,11 @@ impl Exchange {
             Op::Quote(ladder) => {
                 self.count_ops(who, 1 + ladder.levels().min(LADDER_LEVELS_MAX));
                 let limit = self.limits_of(who).ops_per_block_max as usize;
-                need(self.in_action || self.account(who).ops_in_block <= limit, Reject::RateLimit)
+                let fits = self.in_action || self.account(who).ops_in_block <= limit;
+                let pulls = &mut self.account_mut(who).late_pulls;
+                let is_late_pull = !fits && ladder.levels() == 0 && !pulls.contains(&ladder.market);
+                pulls.extend(is_late_pull.then_some(ladder.market));
+                need(fits || is_late_pull, Reject::RateLimit)
             }
             Op::Protect { market, .. } => self.admit_ops(who, 1 + per_stakes(market)),
             Op::CancelAll { market } => {
