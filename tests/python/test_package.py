@@ -433,6 +433,19 @@ def test_a_forked_process_does_not_keep_a_killed_makers_quotes(venue: Venue) -> 
         eventually(lambda: client.orders() == [], 35)
 
 
+def test_two_threads_can_fork_at_once() -> None:
+    script = """if True:
+        import os, threading, time
+        # Like the hooks of `logging`, it lets other threads run during a fork.
+        os.register_at_fork(before=lambda: time.sleep(0.2))
+        import kestrel
+        threads = [threading.Thread(target=lambda: os.fork() or os._exit(0)) for _ in range(2)]
+        [it.start() for it in threads]
+        [it.join() for it in threads]
+        print("forked")"""
+    assert check_output([sys.executable, "-c", script], timeout=PATIENCE) == b"forked\n"
+
+
 def test_a_forked_process_has_its_own_ids_and_leaves_its_parents_client_alone(venue: Venue) -> None:
     script = """if True:
         import kestrel, os, sys

@@ -4,27 +4,34 @@
 //! copy of the socket. Until then the client's quotes trade.
 
 use socket2::SockRef;
-use std::collections::BTreeSet;
 use std::io;
 use std::net::Shutdown;
 use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-static OPEN: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
+/// By descriptor, as many as Linux allows by default. A fork can come at any moment, so there is no lock.
+static IS_OPEN: [AtomicBool; 1 << 20] = [const { AtomicBool::new(false) }; _];
+/// Above the highest that was ever open.
+static END: AtomicUsize = AtomicUsize::new(0);
 
-/// The descriptors of this process's connections to gateways. None joins or leaves while the guard is held.
-///
-/// A process that forks and runs no other program holds it across the fork. The child then takes the descriptors out,
-/// and points them at `/dev/null`.
-pub fn open_connections() -> MutexGuard<'static, BTreeSet<RawFd>> {
-    OPEN.lock().unwrap_or_else(PoisonError::into_inner)
+/// For a forked process that runs no other program: the descriptors of its parent's connections to gateways, which it
+/// should point at `/dev/null`.
+pub fn take_inherited_connections() -> Vec<RawFd> {
+    let all = IS_OPEN.iter().take(END.load(SeqCst)).zip(0..);
+    all.filter(|(is_open, _)| is_open.swap(false, SeqCst)).map(|it| it.1).collect()
 }
 
-/// A socket that is among the [`open_connections`], and whose connection ends with it, whoever has a copy.
+fn note(tcp: &TcpStream, is_open: bool) {
+    let place = tcp.as_raw_fd() as usize;
+    END.fetch_max(place + 1, SeqCst);
+    IS_OPEN.get(place).into_iter().for_each(|it| it.store(is_open, SeqCst));
+}
+
+/// A socket that a forked process can find, and whose connection ends with it, whoever has a copy.
 pub(crate) struct Listed {
     tcp: TcpStream,
     process: u32,
@@ -32,7 +39,7 @@ pub(crate) struct Listed {
 
 impl Listed {
     pub fn new(tcp: TcpStream) -> Self {
-        open_connections().insert(tcp.as_raw_fd());
+        note(&tcp, true);
         Self { tcp, process: std::process::id() }
     }
 }
@@ -41,7 +48,7 @@ impl Drop for Listed {
     fn drop(&mut self) {
         if self.process == std::process::id() {
             _ = SockRef::from(&self.tcp).shutdown(Shutdown::Write);
-            open_connections().remove(&self.tcp.as_raw_fd());
+            note(&self.tcp, false);
         }
     }
 }
@@ -86,9 +93,9 @@ mod tests {
         let tcp = TcpStream::connect(listener.local_addr()?).await?;
         let (mut gateway, _copy) = (listener.accept().await?.0, tcp.as_fd().try_clone_to_owned()?);
         let (descriptor, socket) = (tcp.as_raw_fd(), Listed::new(tcp));
-        assert!(open_connections().contains(&descriptor));
+        assert!(IS_OPEN[descriptor as usize].load(SeqCst));
         drop(socket);
-        assert!(!open_connections().contains(&descriptor));
+        assert!(!take_inherited_connections().contains(&descriptor));
         assert_eq!(timeout(Duration::from_secs(60), gateway.read(&mut [0])).await??, 0);
         Ok(())
     }

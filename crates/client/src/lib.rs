@@ -44,7 +44,7 @@ pub use client::{Ack, Client, Options, Pending, new_session_id};
 pub use controls::sign_control;
 pub use ed25519_dalek::SigningKey;
 pub use error::ClientError;
-pub use forks::open_connections;
+pub use forks::take_inherited_connections;
 pub use itinerary::{GREETING_WITHIN, Itinerary, RETURN_WITHIN, STAGGER, Sites};
 pub use kestrel_schema::Schema;
 pub use kestrel_types::client_wire::{ClusterStatus, Doubt, Goodbye, ReadError, Refusal, Updates};

@@ -25,6 +25,12 @@ pub fn closed_in_doubt() -> Failure {
     Failure::new(Kind::InDoubt, "closed", "in doubt: the client was closed before the answer")
 }
 
+/// For a forked process: the descriptors of its parent's connections.
+#[pyfunction]
+pub fn take_inherited_connections() -> Vec<i32> {
+    kestrel_client::take_inherited_connections()
+}
+
 /// What a connection's work runs on, until it is closed.
 #[derive(Clone)]
 pub struct Threads {

@@ -8,7 +8,6 @@ mod calls;
 mod connection;
 mod failure;
 mod feeds;
-mod forks;
 mod json;
 mod line;
 mod requests;
@@ -20,10 +19,9 @@ mod turn;
 mod _native {
     #[pymodule_export]
     use crate::{
-        connection::Connection,
+        connection::{Connection, take_inherited_connections},
         failure::rejection_text,
         feeds::Feed,
-        forks::{after_fork_in_child, after_fork_in_parent, before_fork},
         scale::Scale,
         task::{Bell, Task},
         turn::Turn,

@@ -10,16 +10,12 @@ __all__ = [
     "Scale",
     "Task",
     "Turn",
-    "after_fork_in_child",
-    "after_fork_in_parent",
-    "before_fork",
     "rejection_text",
+    "take_inherited_connections",
 ]
 
 def rejection_text(reason: str) -> str: ...
-def before_fork() -> None: ...
-def after_fork_in_parent() -> None: ...
-def after_fork_in_child() -> set[int]: ...
+def take_inherited_connections() -> list[int]: ...
 
 @final
 class Scale:
