@@ -137,7 +137,7 @@ async fn a_feeders_timed_quotes_pass_while_the_venue_has_yet_to_follow_clocks_th
             said.contains(&format!("send {market}"))
         };
         until("a live quote to pass", async || feed(0).await.then_some(())).await;
-        assert!(!feed(600_000).await, "a late quote passes for fresh");
+        assert!(!feed(300_000).await, "a late quote passes for fresh");
     }
 }
 

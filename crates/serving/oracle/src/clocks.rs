@@ -1,13 +1,13 @@
-//! The time against which a quote's own is judged.
+//! What the hosts' clocks say, where that differs from the venue's time.
 //!
 //! The venue's time makes up slowly for a step of the voters' clocks, so it can be wrong for minutes while every clock is
-//! right. This host's clock can be wrong too. So the present is the middle one of those two and the voters' median clock.
+//! right. It is right if the step was wrong. Only the source's times can tell which.
 
 use kestrel_client::{Client, ClusterStatus, wall_clock};
 use kestrel_types::CLOCK_TOLERANCE;
 
-/// How many milliseconds the present is ahead of the venue's time.
-pub(crate) async fn lead_of_the_present(client: &Client) -> i64 {
+/// By how many milliseconds both this host's clock and most voters' are ahead of the venue's time.
+pub(crate) async fn lead_of_the_clocks(client: &Client) -> i64 {
     let own = wall_clock().0 as i64 - client.venue_time().0 as i64;
     if own.unsigned_abs() <= CLOCK_TOLERANCE.0 {
         return 0;

@@ -13,11 +13,11 @@
 //! before, it waits until that price moves. Standard input may bring only one message, so there it is enough that a
 //! price differs from the key's last, and a line need not even do that. A repeated line never confirms a jump.
 
+mod clocks;
 mod health;
 mod json;
 mod layout;
 mod ledger;
-mod present;
 mod quote;
 mod skip;
 mod source;

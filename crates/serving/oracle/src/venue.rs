@@ -1,7 +1,7 @@
 //! The venue's end: its markets and time come in, and prices go out.
 
+use crate::clocks::lead_of_the_clocks;
 use crate::ledger::{Due, Ledger};
-use crate::present::lead_of_the_present;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kestrel_client::{Client, ClientError, ConnectArgs};
@@ -21,13 +21,13 @@ const MARKETS_EVERY: Duration = Duration::from_secs(2);
 /// What the ledger must know of the venue.
 pub(crate) struct News {
     pub markets: Vec<MarketInfo>,
-    /// How many milliseconds the present is ahead of the venue's time.
+    /// How many milliseconds the clocks are ahead of the venue's time.
     lead: i64,
 }
 
 impl News {
     async fn read(client: &Client) -> Result<Self, ClientError> {
-        Ok(Self { markets: client.markets().await?, lead: lead_of_the_present(client).await })
+        Ok(Self { markets: client.markets().await?, lead: lead_of_the_clocks(client).await })
     }
 }
 

@@ -76,10 +76,12 @@ pub(crate) struct Ledger {
     resumption: Resumption,
     /// The number of the last since which some market has had prices that are no replay.
     live: Option<u64>,
-    /// The [present](crate::present) at some instant.
+    /// The venue's time at some instant.
     clock: (Millis, Instant),
-    /// How many milliseconds that is ahead of the venue's time.
+    /// How many milliseconds [the clocks](crate::clocks) are ahead of that.
     lead: i64,
+    /// While they differ, whether the source's times have shown the clocks to be right, or the venue.
+    follows_clocks: Option<bool>,
     /// By name, which outlasts a restore where a number may not.
     feeds: BTreeMap<String, Feed>,
     /// The markets of each symbol in upper case.
@@ -119,6 +121,7 @@ impl Ledger {
             live: None,
             clock,
             lead: 0,
+            follows_clocks: None,
             feeds,
             markets,
             strangers: Default::default(),
@@ -129,12 +132,12 @@ impl Ledger {
     }
 
     pub fn set_time(&mut self, venue_time: Millis, lead: i64, now: Instant) {
-        let present = Millis(venue_time.0.saturating_add_signed(lead));
-        // Once that has stepped back, no right time would be newer than the wrong ones.
-        if present + Millis(self.ages.max.as_millis() as u64) < self.clock.0 {
+        // Once the venue's time has stepped back, no right time would be newer than the wrong ones.
+        if venue_time + Millis(self.ages.max.as_millis() as u64) < self.clock.0 {
             self.feeds.values_mut().for_each(Feed::forget_newest);
         }
-        (self.clock, self.lead) = ((present, now), lead);
+        (self.clock, self.lead) = ((venue_time, now), lead);
+        self.follows_clocks.take_if(|_| lead == 0);
     }
 
     pub fn set_markets(&mut self, all: Vec<MarketInfo>) {
@@ -174,7 +177,7 @@ impl Ledger {
     pub fn set_votes(&mut self, key: KeyId, marks: &[MarkInfo]) {
         for mark in marks {
             for vote in mark.votes.iter().filter(|it| it.key == key) {
-                let sent = Millis(vote.time.0.saturating_add_signed(self.lead));
+                let sent = vote.time + Millis(self.lead.max(0) as u64);
                 let latest = sent + Millis(self.ages.max.as_millis() as u64 + BLOCK_MS);
                 for feed in self.feeds.values_mut() {
                     feed.note_earlier(mark.market, vote.price, mark.jump.and(Some(latest)));
@@ -278,11 +281,31 @@ impl Ledger {
         }
     }
 
+    /// The first quote that is fresh by only one of the venue's time and the clocks decides which of them is right.
+    fn expiry(
+        &mut self,
+        time: Option<Millis>,
+        since: Instant,
+        now: Instant,
+    ) -> Result<Instant, Skip> {
+        let [by_venue, by_clocks] = [0, self.lead].map(|it| self.expiry_by(it, time, since, now));
+        if by_venue.is_ok() != by_clocks.is_ok() {
+            self.follows_clocks.get_or_insert(by_clocks.is_ok());
+        }
+        if self.follows_clocks == Some(true) { by_clocks } else { by_venue }
+    }
+
     /// A quote is as old as its own time says, or else as long as it may have waited to be read.
-    fn expiry(&self, time: Option<Millis>, since: Instant, now: Instant) -> Result<Instant, Skip> {
+    fn expiry_by(
+        &self,
+        lead: i64,
+        time: Option<Millis>,
+        since: Instant,
+        now: Instant,
+    ) -> Result<Instant, Skip> {
         // The clock may have been read before or after.
         let ms = |from, to: Instant| to.saturating_duration_since(from).as_millis() as u64;
-        let (Millis(read), read_at) = self.clock;
+        let (read, read_at) = (self.clock.0.0.saturating_add_signed(lead), self.clock.1);
         let present = Millis((read + ms(read_at, now)).saturating_sub(ms(now, read_at)));
         let off = |time: Millis| Duration::from_millis(time.0.abs_diff(present.0));
         let (age, reason, what) = match time {

@@ -217,6 +217,23 @@ fn only_a_newer_quote_is_sent_and_only_once() {
 }
 
 #[test]
+fn while_the_clocks_differ_from_the_venues_time_the_source_shows_which_is_right() {
+    for (first, later, gives) in [
+        ("BTC 1 T+20000", "ETH 2 T+0", "too_old"),
+        ("BTC 1 T+20000", "ETH 2 T+20000", "ETH=2"),
+        ("BTC 1 T+0", "ETH 2 T+20000", "bad_time"),
+        ("BTC 1 T+0", "ETH 2 T+0", "ETH=2"),
+    ] {
+        let mut rig = Rig::new("");
+        rig.ledger.set_time(Millis(NOW), 20_000, rig.now);
+        assert_eq!(rig.gives("BTC 3 T+10000"), "bad_time");
+        assert_eq!([first, later].map(|it| rig.gives(it)), ["BTC=1", gives], "{first}, {later}");
+        rig.ledger.set_time(Millis(NOW), 0, rig.now);
+        assert_eq!(rig.gives("ID 4 T+0"), "ID=4");
+    }
+}
+
+#[test]
 fn without_a_time_a_snapshot_or_a_cached_answer_is_new_only_if_it_differs() {
     let mut rig = Rig::new("");
     assert_eq!(rig.gives("BTC 5\nETH 6"), "BTC=5 ETH=6");
