@@ -14,6 +14,8 @@
 | Read the markets inside `submit`, blocking | It stops an event loop for up to the timeout, on a misspelt name in an outage |
 | Let a kill pass the line | The call that it was to stop would then be sent after it, and after a lift |
 
+An independent test of the fix cancelled the task that reads the markets before its first step, and its place was never given up. That now happens when the task ends, however it does.
+
 **Cost.** Later requests wait for a call's schema, which takes a block or two. Calls that are made together read their schemas together. `AsyncClient.submit` raises `UnknownMarket` from `result()`, since only a read can tell.
 
-**Tests.** `test_calls_keep_their_places_among_other_requests` and `test_a_request_keeps_its_place_while_a_new_market_is_read`.
+**Tests.** `test_calls_keep_their_places_among_other_requests`, `test_a_request_that_is_cancelled_before_it_starts_holds_up_no_other` and `test_a_request_keeps_its_place_while_a_new_market_is_read`.

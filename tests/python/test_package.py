@@ -389,6 +389,20 @@ def test_a_request_keeps_its_place_while_a_new_market_is_read(tmp_path: Path) ->
         asyncio.run(asyncio.wait_for(run(venue, blocking), PATIENCE))
 
 
+def test_a_request_that_is_cancelled_before_it_starts_holds_up_no_other(venue: Venue) -> None:
+    async def run() -> None:
+        async with await AsyncClient.connect(*files(venue, 3), timeout=PATIENCE) as client:
+            others = asyncio.all_tasks()
+            pending = client.submit([Place("DOGGY", "buy", 1, 1)])
+            (reading,) = asyncio.all_tasks() - others
+            reading.cancel()
+            assert (await client.cancel(1)).gone
+            with pytest.raises(asyncio.CancelledError):
+                await pending.result()
+
+    asyncio.run(asyncio.wait_for(run(), PATIENCE))
+
+
 def test_a_stop_can_be_modified_after_it_has_fired(venue: Venue) -> None:
     with connect(venue, 3) as client:
         mark = client.market("SOL").mark

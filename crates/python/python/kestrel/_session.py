@@ -50,7 +50,7 @@ class Session:
         try:
             return send(turn, self.listing)
         except UnknownMarket:
-            return self._run(self._send_with_new_markets(turn, send))
+            return self._run(self._send_with_new_markets(turn, send), turn)
         except BaseException:
             turn.give_up()
             raise
@@ -58,13 +58,13 @@ class Session:
     async def _send_with_new_markets(
         self, turn: Turn, send: Callable[[Turn, Listing], Task]
     ) -> Task:
+        return send(turn, await self.read_markets())
+
+    def _run(self, work: Coroutine[Any, Any, Task], turn: Turn) -> Started:
         try:
-            return send(turn, await self.read_markets())
+            return run_blocking(work)
         finally:
             turn.give_up()
-
-    def _run(self, work: Coroutine[Any, Any, Task]) -> Started:
-        return run_blocking(work)
 
     async def value(self, task: Started, timeout: float | None = None) -> Any:
         """A task's value, or its failure as an exception. An interrupted wait can be repeated."""
@@ -109,8 +109,11 @@ class AsyncSession(Session):
         self._loop = asyncio.get_running_loop()
         self._wakers = _Wakers(self._loop)
 
-    def _run(self, work: Coroutine[Any, Any, Task]) -> Started:
-        return self._loop.create_task(work)
+    def _run(self, work: Coroutine[Any, Any, Task], turn: Turn) -> Started:
+        task = self._loop.create_task(work)
+        # One that is cancelled before its first step runs no `finally`.
+        task.add_done_callback(lambda _: turn.give_up())
+        return task
 
     async def _pause(self, task: Task, seconds: float) -> None:
         if asyncio.get_running_loop() is not self._loop:
