@@ -198,7 +198,8 @@ impl Placement {
             };
             Some((id, wait))
         });
-        self.waits = waits.collect();
+        let waits = waits.collect();
+        let last_lag = std::mem::replace(&mut self.waits, waits).get(&leader).map(|it| it.lag);
         let Some(own) = self.fitness(now, leader) else { return Vec::new() };
         let followers = self.waits.iter().filter(|(id, _)| **id != leader).map(|(_, it)| *it);
         let followers = Vec::from_iter(followers);
@@ -206,6 +207,9 @@ impl Placement {
         let measured = Wait { way, queues, ..self.waits[&leader] };
         self.waits.insert(leader, measured);
         let mut present = measured.excused(&followers);
+        // When all catch up at once, some follower is level a moment sooner.
+        let caught_up = last_lag.unwrap_or_default().saturating_sub(measured.lag);
+        present.lag = present.lag.saturating_sub(caught_up);
         let gain_min = GAIN_MIN.max(way / 4);
         let best_way = followers.iter().map(|it| it.way).fold(way, Duration::min);
         let is_excused = self.probation.excuses(now, present.links() >= best_way + gain_min);

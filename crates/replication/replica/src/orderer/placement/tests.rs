@@ -187,6 +187,16 @@ fn a_leader_that_falls_behind_makes_way_within_a_second_unless_all_do() {
 }
 
 #[test]
+fn a_leader_that_catches_up_a_moment_after_the_others_stays() {
+    let lag = |id, at| match at {
+        ..5_000 => 7_000,
+        5_000 if id == 1 => 1_100,
+        _ => 0,
+    };
+    assert!(verdict([1, 1], |id, at| Seen { lag: lag(id, at), ..Seen::default() }).is_none());
+}
+
+#[test]
 fn a_follower_that_does_not_take_the_lead_makes_room_for_the_next_a_second_later() {
     let seen = |id, _| Seen { lag: if id == 1 { 3_000 } else { id }, ..Seen::default() };
     let mut trial = Trial::new([1, 1], seen);
