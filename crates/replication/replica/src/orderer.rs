@@ -186,7 +186,7 @@ impl Orderer {
         self.admission.lead((status.leader == Some(self.id)).then_some(status.term));
         let committed = self.consensus.committed_position().cursor;
         let holds = self.head_start.holds(now.elapsed, status.leads, committed.block);
-        self.admission.hold(holds, committed.rules, || {
+        self.admission.hold(now.elapsed, holds, committed.rules, || {
             let recalled = self.consensus.recall_forwards().into_iter();
             recalled
                 .map(|requests| Forward { term: status.term, requests, arrived: now.elapsed })

@@ -55,6 +55,7 @@ pub(super) struct Admission {
     rationing: bool,
     /// In a head start, the sessions that have a request waiting.
     held: Option<BTreeSet<(AccountId, KeyId, SessionId)>>,
+    held_at: Duration,
     /// The accounts that have lost a connection in it.
     cut_off: BTreeSet<AccountId>,
     /// Those in force.
@@ -73,10 +74,19 @@ impl Admission {
     ///
     /// `recall` gives back what has been admitted and not logged. If a leader has kept its term through the outage,
     /// takers wait there.
-    pub fn hold(&mut self, holds: bool, rules: Rules, recall: impl FnOnce() -> Vec<Forward>) {
+    pub fn hold(
+        &mut self,
+        now: Duration,
+        holds: bool,
+        rules: Rules,
+        recall: impl FnOnce() -> Vec<Forward>,
+    ) {
         // Rules without leases have nothing to wait for.
         let holds = holds && rules.serves_makers();
         self.rules = rules;
+        if holds {
+            self.held_at = now;
+        }
         if holds != self.held.is_some() && (!holds || self.urgent.is_empty()) {
             self.held = holds.then(BTreeSet::new);
             for forward in holds.then(recall).into_iter().flatten().rev() {
@@ -220,9 +230,11 @@ impl Admission {
         self.waiting_bytes < WAITING_BYTES_MAX
     }
 
-    /// How long the oldest forward has waited.
+    /// How long the oldest forward has waited behind others. An outage is no such queue.
     pub fn delay(&self, now: Duration) -> Duration {
-        self.waiting.front().map_or(Duration::ZERO, |oldest| now.saturating_sub(oldest.arrived))
+        self.waiting
+            .front()
+            .map_or(Duration::ZERO, |oldest| now.saturating_sub(oldest.arrived.max(self.held_at)))
     }
 }
 
@@ -329,8 +341,9 @@ mod tests {
         admission.push(forward(1, 2, true));
         admission.push(forward(2, 3, true));
         let logged = [true, false].map(|holds| {
-            admission
-                .hold(holds, Rules::NEWEST, || vec![forward(1, 0, false), forward(3, 1, false)]);
+            admission.hold(Duration::ZERO, holds, Rules::NEWEST, || {
+                vec![forward(1, 0, false), forward(3, 1, false)]
+            });
             let forwards = Vec::from_iter(std::iter::from_fn(|| admission.pop()));
             Vec::from_iter(
                 forwards.iter().flat_map(|it| it.requests.iter()).map(|it| it.unwrap().id.seq),
@@ -339,16 +352,25 @@ mod tests {
         assert_eq!((logged, admission.waiting_bytes), ([vec![3], vec![0, 1, 2]], 0));
     }
 
+    #[test]
+    fn the_wait_in_a_head_start_is_no_lag() {
+        let (mut admission, at) = (Admission::default(), Duration::from_secs);
+        let requests = [&request(1, 0, false)].into_iter().collect();
+        admission.push(Forward { term: 1, requests, arrived: at(0) });
+        admission.hold(at(2), true, Rules::NEWEST, Vec::new);
+        assert_eq!([2, 3].map(|now| admission.delay(at(now))), [at(0), at(1)]);
+    }
+
     fn in_and_after_head_start(rules: Rules, requests: &[Request]) -> [Vec<u64>; 2] {
         let mut admission = Admission::default();
         admission.lead(Some(2));
-        admission.hold(true, rules, Vec::new);
+        admission.hold(Duration::ZERO, true, rules, Vec::new);
         for (term, requests) in [(1, &[request(2, 9, false)][..]), (2, requests)] {
             let requests = requests.iter().collect();
             admission.push(Forward { term, requests, arrived: Duration::ZERO });
         }
         let logged = [true, false].map(|holds| {
-            admission.hold(holds, rules, Vec::new);
+            admission.hold(Duration::ZERO, holds, rules, Vec::new);
             let forwards = Vec::from_iter(std::iter::from_fn(|| admission.pop()));
             let own = forwards.iter().filter(|it| it.term == 2).flat_map(|it| it.requests.iter());
             Vec::from_iter(own.map(|it| it.unwrap().id.seq))

@@ -14,7 +14,7 @@ const HEAD_START: Duration = Duration::from_millis(BLOCK_MS * 5 / 2);
 #[derive(Default)]
 pub(super) struct HeadStart {
     committed: BlockNumber,
-    /// When this replica last led, or saw a block commit.
+    /// When this replica last saw a block commit. A leader goes on claiming the lead for a while after that.
     served_at: Option<Duration>,
     /// When that was last [`OUTAGE_MIN`] ago.
     outage_at: Duration,
@@ -32,7 +32,7 @@ impl HeadStart {
         if is_out || !leads && now < self.outage_at + 2 * OUTAGE_MIN {
             self.until = now + HEAD_START;
         }
-        if std::mem::replace(&mut self.committed, committed) < committed || leads {
+        if std::mem::replace(&mut self.committed, committed) < committed {
             self.served_at = Some(now);
         }
         now < self.until
@@ -47,6 +47,7 @@ mod tests {
     enum Doing {
         Follows,
         Leads,
+        LeadsInVain,
         HearsNothing,
         IsFrozen,
     }
@@ -56,9 +57,13 @@ mod tests {
     fn held_after(spells: &[(Doing, u64)]) -> usize {
         let (mut head_start, mut now, mut block) = (HeadStart::default(), 0, 0);
         let mut step = |doing| {
-            (now, block) = (now + 1, block + u64::from(doing == Follows));
+            (now, block) = (now + 1, block + u64::from(matches!(doing, Follows | Leads)));
             doing != IsFrozen
-                && head_start.holds(Duration::from_millis(now), doing == Leads, BlockNumber(block))
+                && head_start.holds(
+                    Duration::from_millis(now),
+                    matches!(doing, Leads | LeadsInVain),
+                    BlockNumber(block),
+                )
         };
         for (doing, ms) in spells {
             (0..*ms).for_each(|_| _ = step(*doing));
@@ -71,6 +76,8 @@ mod tests {
         assert_eq!(held_after(&[(Follows, 3_000), (HearsNothing, 400)]), 0);
         assert_eq!(held_after(&[(Follows, 3_000), (HearsNothing, 700)]), 250);
         assert_eq!(held_after(&[(Leads, 3_000), (IsFrozen, 700)]), 250);
+        assert_eq!(held_after(&[(Leads, 3_000), (LeadsInVain, 300), (HearsNothing, 400)]), 250);
+        assert_eq!(held_after(&[(Leads, 3_000), (LeadsInVain, 700)]), 250);
         let returns = [(Follows, 3_000), (IsFrozen, 3_000), (Follows, 20), (HearsNothing, 500)];
         assert_eq!([&returns[..], &returns[2..]].map(held_after), [250; 2]);
     }
