@@ -266,3 +266,24 @@ def test_a_thief_who_spends_every_near_nonce_cannot_keep_its_token(maker: Custom
     for _ in "first", "resend":
         assert maker.venue.post("/exchange", revocation).json()["status"] == "ok"
     assert socket.recv() == ""
+
+
+def test_an_order_that_has_waited_in_its_socket_is_refused_but_not_a_cancel(
+    maker: Customer,
+) -> None:
+    socket, replicas = maker.logged_on(), [maker.venue.pid(f"replica-{n}") for n in (1, 2, 3)]
+    read = {"type": "info", "payload": {"type": "openOrders", "user": maker.address}}
+    cancel = {"type": "cancel", "cancels": [{"a": 1, "o": 1}]}
+    actions = [{"type": "action", "payload": maker.sign(it)} for it in (ORDER, cancel)]
+    try:
+        for replica in replicas:
+            freeze(replica)
+        # Sixteen reads may wait at once. The next holds up the socket until those fail.
+        for number, request in enumerate([read] * 17 + actions):
+            socket.send(json.dumps({"method": "post", "id": number, "request": request}))
+        heard = [json.loads(socket.recv())["data"] for _ in range(19)]
+    finally:
+        for replica in replicas:
+            os.kill(replica, signal.SIGCONT)
+    codes = {it["id"]: it["response"]["payload"].get("code") for it in heard}
+    assert (codes[17], codes[18]) == (429, 503), heard

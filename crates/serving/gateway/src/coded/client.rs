@@ -1,5 +1,6 @@
 //! One socket with its codec: what it may do in one turn, and for how long it may do nothing.
 
+use super::backlog::Backlog;
 use crate::codec::{Bell, Codec, Ending, Phase};
 use crate::socket::Socket;
 use mio::event::Event;
@@ -48,9 +49,7 @@ pub(super) struct Client {
     /// Whether it counts as listed for reading, but waits for its codec.
     is_held: bool,
     life: Life,
-    /// Since when its socket has had input without a break.
-    listed_at: Instant,
-    heard_at: Instant,
+    backlog: Backlog,
     pinged_at: Instant,
     full_since: Option<Instant>,
 }
@@ -69,8 +68,7 @@ impl Client {
             is_due: false,
             is_held: false,
             life: Life::Open,
-            listed_at: now,
-            heard_at: now,
+            backlog: Backlog::new(now),
             pinged_at: now,
             full_since: None,
         }
@@ -87,7 +85,7 @@ impl Client {
     pub fn note(&mut self, event: &Event) -> io::Result<Left> {
         let input = self.socket.note(event);
         if input {
-            self.listed_at = Instant::now();
+            self.backlog.refilled(Instant::now());
         }
         let stall = self.full_since.take_if(|_| !self.socket.is_full());
         stall.inspect(|since| self.codec.unblocked(since.elapsed()));
@@ -95,11 +93,11 @@ impl Client {
     }
 
     pub fn read(&mut self, busy_from: Instant) -> io::Result<Left> {
-        let mut intake = Intake { socket: &mut self.socket, left: READ_BYTES_MAX, is_heard: false };
+        let mut intake = Intake { socket: &mut self.socket, left: READ_BYTES_MAX, bytes: 0 };
         let has_stopped = match (self.life, self.codec.phase()) {
             (Life::Lingering(_), _) => intake.discard().map(|()| false)?,
             (_, Phase::Reading) => {
-                self.codec.hear(self.listed_at);
+                self.codec.hear(self.backlog.since);
                 self.codec.receive(&mut intake, busy_from)
             }
             (_, Phase::Paused | Phase::Ending) => {
@@ -107,8 +105,8 @@ impl Client {
                 return Ok(Left::default());
             }
         };
-        if intake.is_heard {
-            self.heard_at = Instant::now();
+        if intake.bytes > 0 {
+            self.backlog.read(Instant::now(), intake.bytes);
         }
         self.socket.is_listed = has_stopped || self.socket.may_have_input();
         Ok(Left { input: self.socket.is_listed, work: true })
@@ -167,7 +165,7 @@ impl Client {
     pub fn next_deadline(&self) -> Instant {
         match self.life {
             Life::Open => {
-                let quiet = (self.pinged_at + PING_EVERY).min(self.heard_at + SILENCE_MAX);
+                let quiet = (self.pinged_at + PING_EVERY).min(self.backlog.heard_at + SILENCE_MAX);
                 self.full_since.map_or(quiet, |since| quiet.min(since + STALL_MAX))
             }
             Life::Ending(until) | Life::Lingering(until) => until,
@@ -179,7 +177,7 @@ impl Client {
             return Err(ErrorKind::TimedOut.into());
         } else if self.full_since.is_some_and(|since| now >= since + STALL_MAX) {
             self.codec.end(Ending::Behind);
-        } else if now >= self.heard_at + SILENCE_MAX {
+        } else if now >= self.backlog.heard_at + SILENCE_MAX {
             self.codec.end(Ending::Closed);
         } else {
             self.pinged_at = now;
@@ -204,7 +202,7 @@ fn cut_to<'a, 'b>(pieces: &'a mut [IoSlice<'b>], bytes: usize) -> &'a mut [IoSli
 struct Intake<'a> {
     socket: &'a mut Socket,
     left: usize,
-    is_heard: bool,
+    bytes: usize,
 }
 
 impl Intake<'_> {
@@ -221,7 +219,7 @@ impl Read for Intake<'_> {
         while self.left > 0 && self.socket.may_have_input() {
             self.left = self.left.saturating_sub(buffer.len());
             if let count @ 1.. = self.socket.read(buffer)? {
-                self.is_heard = true;
+                self.bytes += count;
                 return Ok(count);
             }
         }

@@ -4,6 +4,7 @@
 //! large maker's block does not hold up requests that have waited longer. Market data goes last. Likewise a
 //! socket that has more to read than one turn takes is read after those that have not.
 
+mod backlog;
 mod client;
 #[cfg(test)]
 mod tests;

@@ -1,12 +1,13 @@
 //! An action's way through the gateway, from its admission to its response.
 
-use super::{Checked, Cover, Logon, Turn, checks::Ticket, checks::weight_of, statuses};
+use super::checks::{STALE_AFTER, Ticket, weight_of};
+use super::{Checked, Cover, Logon, Turn, statuses};
 use crate::error::{ApiError, Result};
 use crate::json::{Json, object};
 use crate::{Api, Caller, Sender, signing::Signed};
 use kestrel_gateway::{Handle, Party, Share};
 use kestrel_types::{Precedence, REQUEST_OPS_MAX};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// A heavier one is not checked on a socket's loop.
 const BRIEF_WEIGHT_MAX: usize = 4;
@@ -53,17 +54,19 @@ impl Admitted {
         })
     }
 
-    /// The same on a socket, whose loop may have no time for a signature.
+    /// The same on a socket, whose loop may have no time for a signature. It may have waited there for `backlog`.
     pub fn on(
         socket: &OnSocket,
         Caller { api, sender, .. }: &Caller,
         mut signed: Box<Signed>,
         has_time: bool,
+        backlog: Duration,
     ) -> Result<(Box<Self>, Share)> {
         signed.vouched = socket.logon.as_ref().and_then(|it| it.vouch_for(&signed));
         let is_vouched = signed.vouched.is_some();
         Self::with(api, *sender, signed, |party, is_cancel, weight| {
             match weight <= BRIEF_WEIGHT_MAX {
+                _ if backlog > STALE_AFTER && !is_cancel => Err(ApiError::Busy),
                 true if is_vouched => Ok(Ticket::Free),
                 is_brief => api.checks.join(party, is_cancel, weight, is_brief && has_time),
             }

@@ -28,8 +28,8 @@ const WAIT_MAX: Duration = Duration::from_millis(250);
 /// But where the cores give nobody a turn in that time, so many of each party's cancels still wait.
 const FEW_CANCELS: usize = 64;
 
-/// Anything but a cancel that has waited for longer is refused in its turn. Its prices are stale.
-const STALE_AFTER: Duration = Duration::from_secs(1);
+/// Anything but a cancel that has waited for longer, here or in its socket, is refused in its turn. Its prices are stale.
+pub(super) const STALE_AFTER: Duration = Duration::from_secs(1);
 
 /// The lanes of customers. That of strangers follows each.
 const STOPS: usize = 0;

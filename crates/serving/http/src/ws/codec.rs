@@ -48,6 +48,7 @@ struct WebSocket {
     /// What has been read and not yet acted on, and the room that it takes.
     ahead: VecDeque<Incoming>,
     ahead_bytes: usize,
+    heard_from: Instant,
     renewer: Renewer,
     running: Running,
     wire: Wire,
@@ -57,14 +58,16 @@ struct WebSocket {
 }
 
 enum Incoming {
-    Text(Utf8Bytes),
+    /// With the time from which it may have come.
+    Text(Utf8Bytes, Instant),
     /// With the gateway's last words.
     End(Bytes),
 }
 
 impl Incoming {
     fn bytes(&self) -> usize {
-        size_of::<Self>() + if let Self::Text(text) = self { text.len() } else { AHEAD_BYTES_MAX }
+        size_of::<Self>()
+            + if let Self::Text(text, _) = self { text.len() } else { AHEAD_BYTES_MAX }
     }
 }
 
@@ -94,6 +97,7 @@ impl WebSocket {
             reader,
             ahead,
             ahead_bytes,
+            heard_from: Instant::now(),
             renewer,
             running,
             wire,
@@ -109,16 +113,17 @@ impl WebSocket {
         let Some(next) = self.ahead.pop_front_if(|_| is_idle) else { return false };
         self.ahead_bytes -= next.bytes();
         match next {
-            Incoming::Text(text) => self.take(text),
+            Incoming::Text(text, came_from) => self.take(text, came_from),
             Incoming::End(last_words) => self.end_with(last_words),
         }
         true
     }
 
-    fn take(&mut self, text: Utf8Bytes) {
-        let Reader::Idle(session) = std::mem::replace(&mut self.reader, Reader::Ended) else {
+    fn take(&mut self, text: Utf8Bytes, came_from: Instant) {
+        let Reader::Idle(mut session) = std::mem::replace(&mut self.reader, Reader::Ended) else {
             unreachable!("only an idle reader reads")
         };
+        session.posts.came_from = came_from;
         self.reader = match session.take(text) {
             Taken::Done(session) => Reader::Idle(session),
             Taken::Later(work) => Reader::Busy(work),
@@ -152,6 +157,7 @@ impl Codec for WebSocket {
     }
 
     fn hear(&mut self, as_of: Instant) {
+        self.heard_from = as_of;
         self.renewer.hear(|pulse| pulse.hear(as_of));
     }
 
@@ -166,7 +172,7 @@ impl Codec for WebSocket {
                 Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return false,
                 Ok(Message::Close(_)) => Incoming::End(frames::last_words(Ending::Closed)),
                 Err(error) => Incoming::End(frames::close_for(&error)),
-                Ok(Message::Text(text)) => Incoming::Text(text),
+                Ok(Message::Text(text)) => Incoming::Text(text, self.heard_from),
                 Ok(Message::Pong(echo)) => {
                     self.renewer.hear(|pulse| pulse.hear_echo(&echo, Instant::now()));
                     continue;

@@ -55,6 +55,8 @@ pub struct Posts {
     leases: Leases,
     /// When the loop has no more time to check signatures.
     pub busy_from: Instant,
+    /// The message that is being taken came at this time or later, when its socket was last empty.
+    pub came_from: Instant,
 }
 
 impl Drop for Posts {
@@ -75,8 +77,19 @@ impl Posts {
         let room = caller.api.tables.nothing(caller.sender.party);
         let regular = Arc::new(Regular::new(room, caller.api.table_pace.clone()));
         let common = Arc::new(Common { caller, outbox, socket, is_draining, is_drained });
-        let busy_from = Instant::now();
-        Self { common, reads, reading, actions, running, regular, line, leases, busy_from }
+        let [busy_from, came_from] = [Instant::now(); 2];
+        Self {
+            common,
+            reads,
+            reading,
+            actions,
+            running,
+            regular,
+            line,
+            leases,
+            busy_from,
+            came_from,
+        }
     }
 
     pub fn renewer(&self) -> Renewer {
@@ -206,7 +219,9 @@ impl Posts {
     ) -> Result<(usize, impl Future<Output = Ran> + use<>)> {
         signed.regular = Some(self.regular.clone());
         let (common, has_time) = (self.common.clone(), now < self.busy_from);
-        let (action, room) = Admitted::on(&common.socket, &common.caller, signed, has_time)?;
+        let backlog = now.saturating_duration_since(self.came_from);
+        let (action, room) =
+            Admitted::on(&common.socket, &common.caller, signed, has_time, backlog)?;
         let (weight, turn) = (action.weight, self.line.join());
         let run = async move {
             let Common { caller, outbox, socket, .. } = &*common;
