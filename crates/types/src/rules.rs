@@ -936,7 +936,7 @@ impl Rules {
     }
 
     /// A closing is the venue's own act. Before, its orders were the customer's, gifts of shares held it up, it let
-    /// any pending request be paid, and it ended while others still owed the account.
+    /// any pending request be paid, it lifted a freeze, and it ended while others still owed the account.
     pub fn closes_as_the_venue(self) -> bool {
         self >= Self(8)
     }

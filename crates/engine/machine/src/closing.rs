@@ -38,13 +38,24 @@ impl Row for ClosedRow {
     type Key = (Letter<b'y'>, AccountId);
 }
 
+/// A closing has one if its family had a frozen account at its start, until the operator freezes any again. It goes on
+/// past that freeze, since lifting it would let whoever has the keys trade the money away.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct FrozenRow(bool);
+
+impl Row for FrozenRow {
+    const TABLE: u8 = OPERATOR_TABLES;
+    type Key = (Letter<b'z'>, AccountId);
+}
+
 #[derive(Default)]
-pub(crate) struct ClosingEdits(Edits<OpenRow>, Edits<ClosedRow>);
+pub(crate) struct ClosingEdits(Edits<OpenRow>, Edits<ClosedRow>, Edits<FrozenRow>);
 
 impl ClosingEdits {
     pub fn net(self, sink: &mut dyn ChangeSink) {
         self.0.net(sink);
         self.1.net(sink);
+        self.2.net(sink);
     }
 }
 
@@ -52,6 +63,7 @@ impl ClosingEdits {
 pub(crate) struct Closings {
     open: SideTable<OpenRow>,
     closed: SideTable<ClosedRow>,
+    frozen: SideTable<FrozenRow>,
 }
 
 impl Closings {
@@ -76,24 +88,39 @@ impl Closings {
             ClosingStage::Closed => (None, Some(ClosedRow(closing.clone()))),
             _ => (Some(OpenRow(closing.clone())), None),
         };
+        if open.is_none() {
+            self.pass_freezes(closing.terms.account, false);
+        }
         self.open.set((Letter, closing.terms.account), open);
         self.closed.set((Letter, closing.terms.account), closed);
     }
 
+    fn passes_freezes(&self, master: AccountId) -> bool {
+        self.frozen.contains_key(&(Letter, master))
+    }
+
+    pub fn pass_freezes(&mut self, master: AccountId, passes: bool) {
+        if passes != self.passes_freezes(master) {
+            self.frozen.set((Letter, master), passes.then_some(FrozenRow(true)));
+        }
+    }
+
     pub fn load(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<()> {
-        self.open.load(key, value).map(drop).or_else(|| self.closed.load(key, value).map(drop))
+        (self.open.load(key, value).map(drop))
+            .or_else(|| self.closed.load(key, value).map(drop))
+            .or_else(|| self.frozen.load(key, value).map(drop))
     }
 
     pub fn take_edits(&mut self) -> ClosingEdits {
-        ClosingEdits(self.open.take_edits(), self.closed.take_edits())
+        ClosingEdits(self.open.take_edits(), self.closed.take_edits(), self.frozen.take_edits())
     }
 
     pub fn all(&self) -> ClosingEdits {
-        ClosingEdits(self.open.all(), self.closed.all())
+        ClosingEdits(self.open.all(), self.closed.all(), self.frozen.all())
     }
 
     pub fn bytes(&self) -> usize {
-        self.open.bytes() + self.closed.bytes()
+        self.open.bytes() + self.closed.bytes() + self.frozen.bytes()
     }
 }
 
@@ -130,11 +157,17 @@ impl Machine {
         if is_the_venues && pending.as_ref().is_some_and(|it| it.destination != terms.destination) {
             return Err(Reject::AlreadyInUse);
         }
+        let controls = self.exchange.controls();
+        let family = controls.with_sub_accounts(account);
         // An account that is being closed can call no program, so any later tie is somebody's gift.
         if !(is_the_venues && closings.is_open(account)) {
-            self.check_untied(&self.exchange.controls().with_sub_accounts(account))?;
+            self.check_untied(&family)?;
         }
-        self.restrict(account, AccountStatus::ReduceOnly)?;
+        let stays_frozen = |it| is_the_venues && controls.status(it) == AccountStatus::Frozen;
+        let (is_frozen, has_frozen) = (stays_frozen(account), family.into_iter().any(stays_frozen));
+        let status = if is_frozen { AccountStatus::Frozen } else { AccountStatus::ReduceOnly };
+        self.restrict(account, status)?;
+        self.operators.closings.pass_freezes(account, has_frozen);
         let (stage, request) =
             (ClosingStage::WindingDown, pending.map(|it| it.withdrawal.reference));
         self.note_closing(Closing { terms: terms.clone(), stage, request });
@@ -178,18 +211,20 @@ impl Machine {
         open.into_iter().for_each(|it| self.stop_closing(it));
     }
 
-    /// The mildest status under which custody cannot confirm an account's request. A closing's own restriction keeps
-    /// no money from its destination.
-    pub(crate) fn status_that_bars_payment(
+    /// Whether an account's status lets custody confirm its request. A closing's own restriction keeps no money from its
+    /// destination.
+    pub(crate) fn check_may_be_paid(
         &self,
         account: AccountId,
         to: &Destination,
-    ) -> AccountStatus {
-        let closing = self.operators.closings.open.get(&(Letter, account));
-        let is_payee = |it: &OpenRow| it.0.terms.destination == *to;
-        match closing.is_some_and(|it| is_payee(it) || !self.rules().closes_as_the_venue()) {
-            true => AccountStatus::Frozen,
-            false => AccountStatus::NoWithdrawals,
+    ) -> Result<(), Reject> {
+        let (closings, controls) = (&self.operators.closings, self.exchange.controls());
+        let is_payee =
+            |it: &OpenRow| it.0.terms.destination == *to || !self.rules().closes_as_the_venue();
+        match closings.open.get(&(Letter, account)).is_some_and(is_payee) {
+            true if closings.passes_freezes(account) => Ok(()),
+            true => controls.check_milder(account, AccountStatus::Frozen),
+            false => self.check_active(account),
         }
     }
 
@@ -234,7 +269,9 @@ impl Machine {
             return Ok(ClosingStage::Stopped);
         }
         let controls = self.exchange.controls();
-        family.iter().try_for_each(|it| controls.check_milder(*it, AccountStatus::Frozen))?;
+        if !self.operators.closings.passes_freezes(master) {
+            family.iter().try_for_each(|it| controls.check_milder(*it, AccountStatus::Frozen))?;
+        }
         self.exchange.cancel_orders(master, None, &mut self.outbox.open.raw);
         let left = self.first_left(&family);
         match left {

@@ -43,6 +43,8 @@ impl Machine {
         self.exchange.set_status(account, status, &mut self.outbox.open.raw);
         if status < AccountStatus::ReduceOnly {
             self.stop_closing(account);
+        } else if status == AccountStatus::Frozen {
+            self.operators.closings.pass_freezes(self.exchange.controls().head_of(account), false);
         }
         Ok(())
     }

@@ -155,8 +155,7 @@ impl Machine {
         if run == Run::First {
             // What it owes may be this very request, which a restore has made again.
             self.withdrawals.check(self.exchange.owes(named.account))?;
-            let barring = self.status_that_bars_payment(named.account, &row.destination);
-            self.exchange.controls().check_milder(named.account, barring)?;
+            self.check_may_be_paid(named.account, &row.destination)?;
         }
         self.answer_done(AccountId::VENUE, run);
         let (state, destination) =

@@ -38,11 +38,6 @@ impl<const TABLE: u8, const MAX: usize> AccountLists<TABLE, MAX> {
         self.rows.get(account.slot()).filter(|it| it.0 == account).map_or(&[], |(_, row)| &row.0)
     }
 
-    /// Each account that has a list, with that.
-    pub fn iter(&self) -> impl Iterator<Item = (AccountId, &[AccountId])> {
-        self.rows.iter().map(|(id, row)| (*id, &row.0[..])).filter(|it| !it.1.is_empty())
-    }
-
     pub fn at_boundary(&self, account: AccountId) -> &[AccountId] {
         match self.before.get(&account) {
             Some(row) => row.as_ref().map_or(&[], |row| &row.0),

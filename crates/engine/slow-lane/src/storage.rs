@@ -6,6 +6,7 @@
 use crate::{draft::Hashed, writes::Writes};
 use bytes::Bytes;
 use foldhash::{HashMap, fast::RandomState};
+use kestrel_abi::fund::{ASIDE_TAG, BALANCES_TAG};
 use kestrel_types::{
     AccountId,
     table::{Edits, Key, Row},
@@ -14,6 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::{
+    collections::BTreeSet,
     hash::{BuildHasher, Hash, Hasher},
     sync::{
         Arc, LazyLock, Once,
@@ -87,7 +89,12 @@ impl Row for StorageRow {
 struct Values {
     shards: Vec<RwLock<HashMap<StorageKey, Bytes>>>,
     bytes: AtomicUsize,
+    /// The keys that have the shape of a fund's rows of shares.
+    holdings: RwLock<BTreeSet<Holding>>,
 }
+
+/// A fund, a holder, and the tag of the row.
+type Holding = (AccountId, AccountId, u8);
 
 impl Values {
     fn shard(&self, key: &StorageKey) -> &RwLock<HashMap<StorageKey, Bytes>> {
@@ -98,12 +105,20 @@ impl Values {
         let fixed = size_of::<(StorageKey, Bytes)>() + key.key.len();
         let size = |value: &Option<Bytes>| value.as_ref().map_or(0, |value| fixed + value.len());
         self.bytes.fetch_add(size(&value), Relaxed);
-        let mut shard = self.shard(key).write();
+        let (mut shard, exists) = (self.shard(key).write(), value.is_some());
         let old = match value {
             Some(value) => shard.insert(key.clone(), value),
             None => shard.remove(key),
         };
+        drop(shard);
         self.bytes.fetch_sub(size(&old), Relaxed);
+        if let [tag @ (BALANCES_TAG | ASIDE_TAG), a, b, c, d] = key.key[..]
+            && exists != old.is_some()
+        {
+            let holding = (key.program, AccountId(u32::from_le_bytes([a, b, c, d])), tag);
+            let mut holdings = self.holdings.write();
+            _ = if exists { holdings.insert(holding) } else { holdings.remove(&holding) };
+        }
         old
     }
 }
@@ -125,7 +140,7 @@ pub(crate) struct Storage {
 impl Default for Storage {
     fn default() -> Self {
         let shards = (0..SHARDS).map(|_| RwLock::default()).collect();
-        let values = Values { shards, bytes: 0.into() };
+        let values = Values { shards, bytes: 0.into(), holdings: RwLock::default() };
         Self::over(Arc::new(values), Writes::default())
     }
 }
@@ -161,6 +176,16 @@ impl Storage {
     /// Looks at a value without counting a reference to it, which is a miss of its own.
     pub fn peek<T>(&self, key: &StorageKey, look: impl FnOnce(Option<&[u8]>) -> T) -> T {
         look(self.values().shard(key).read().get(key).map(|value| &value[..]))
+    }
+
+    /// Whether any of a fund's rows of shares passes a test, which is given its holder and its tag.
+    pub fn any_holding(
+        &self,
+        fund: AccountId,
+        mut test: impl FnMut(AccountId, u8) -> bool,
+    ) -> bool {
+        let all = (fund, AccountId(0), 0)..=(fund, AccountId(u32::MAX), u8::MAX);
+        self.values().holdings.read().range(all).any(|&(_, holder, tag)| test(holder, tag))
     }
 
     /// What changed since the boundary before.

@@ -44,6 +44,8 @@ impl Model {
                 self.now.expiries.extend(barred.map(|it| (it.id, Millis(0))));
                 if matches!(status, AccountStatus::Active | AccountStatus::NoWithdrawals) {
                     self.stop_closing(who);
+                } else if status == AccountStatus::Frozen {
+                    self.closed_while_frozen.remove(&self.now.exchange.head_of(who));
                 }
             }
             Admin::CancelOrders { market, .. } => exchange.cancel_for_operator(who, market),

@@ -45,8 +45,12 @@ impl Model {
     }
 
     /// Custody may pay an account that is being closed only at the closing's destination.
-    pub(crate) fn is_paid_by_closing(&self, who: AccountId, to: &Destination) -> bool {
-        self.being_closed().contains(&who) && self.closings[&who].terms.destination == *to
+    pub(crate) fn check_may_be_paid(&self, who: AccountId, to: &Destination) -> Result<(), Reject> {
+        if !self.being_closed().contains(&who) || self.closings[&who].terms.destination != *to {
+            return self.now.exchange.check_status(who, AccountStatus::NoWithdrawals);
+        }
+        let is_halted = !self.closed_while_frozen.contains(&who);
+        if is_halted { self.now.exchange.check_status(who, AccountStatus::Frozen) } else { Ok(()) }
     }
 
     fn closing_of(&self, who: AccountId) -> Option<&Closing> {
@@ -78,7 +82,12 @@ impl Model {
         if !open.contains(&who) {
             self.check_untied(who)?;
         }
-        self.restrict(who, AccountStatus::ReduceOnly);
+        let is_frozen = |it| self.now.exchange.check_status(it, AccountStatus::Frozen).is_err();
+        let has_frozen = self.now.exchange.with_sub_accounts(who).into_iter().any(is_frozen);
+        let status = if is_frozen(who) { AccountStatus::Frozen } else { AccountStatus::ReduceOnly };
+        self.restrict(who, status);
+        self.closed_while_frozen.remove(&who);
+        self.closed_while_frozen.extend(has_frozen.then_some(who));
         self.tell_closing(Closing { terms: terms.clone(), stage: WindingDown, request });
         Ok(())
     }
@@ -120,7 +129,9 @@ impl Model {
         if let Some(WithdrawalState::Voided(_)) = own {
             return Ok(Stopped);
         }
-        family.iter().try_for_each(|it| exchange.check_status(*it, AccountStatus::Frozen))?;
+        if !self.closed_while_frozen.contains(&who) {
+            family.iter().try_for_each(|it| exchange.check_status(*it, AccountStatus::Frozen))?;
+        }
         exchange.cancel_for_operator(who, None);
         let has_positions = self.offer_positions(&family, closing.terms.slippage)?;
         if has_positions || self.slow.queue.iter().any(|it| family.contains(&it.sender)) {

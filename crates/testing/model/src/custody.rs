@@ -33,9 +33,7 @@ impl Model {
                     (self.pending(it)?.destination.clone(), &self.now.exchange);
                 if !again {
                     exchange.withdrawals.check(it.account)?;
-                    let is_closing = self.is_paid_by_closing(it.account, &destination);
-                    let barring = if is_closing { AccountStatus::Frozen } else { NoWithdrawals };
-                    exchange.check_status(it.account, barring)?;
+                    self.check_may_be_paid(it.account, &destination)?;
                 } else if who == VENUE {
                     self.count_for_custodys_keys(sent);
                 }

@@ -69,6 +69,8 @@ pub struct Model {
     recoveries: recoveries::Recoveries,
     /// Of the masters that are closed, or being closed.
     closings: BTreeMap<AccountId, Closing>,
+    /// The masters whose last closing began with a frozen account, if the operator has frozen none since.
+    closed_while_frozen: std::collections::BTreeSet<AccountId>,
     /// What owners have allowed or denied.
     permissions: BTreeMap<(AccountId, Permission), bool>,
     /// What each sender has moved under a reference, oldest first.
@@ -127,6 +129,7 @@ impl Model {
             operators: operators::Operators::default(),
             recoveries: <_>::default(),
             closings: BTreeMap::new(),
+            closed_while_frozen: <_>::default(),
             permissions: BTreeMap::new(),
             moved: Vec::new(),
             recovered: BTreeMap::new(),

@@ -455,3 +455,30 @@ fn shares_that_come_after_its_start_do_not_hold_it_up() {
     office.0.pass(10);
     assert_eq!(office.stage(), Some(Closed));
 }
+
+#[test]
+fn a_frozen_account_stays_frozen_while_it_is_closed_and_only_a_later_freeze_halts_that() {
+    for account in [ALICE, DESK] {
+        let mut office = Office::closing();
+        let freeze = admin(Admin::SetAccountStatus { account, status: AccountStatus::Frozen });
+        for _ in 0..2 {
+            office.expect(FOUNDER, freeze.clone(), "Done");
+            office.0.pass(10);
+            assert_eq!(office.stage(), Some(Stuck(Reject::AccountRestricted)));
+            office.expect(FOUNDER, close(ALICE), "Done");
+            office.0.pass(10);
+            assert_eq!(office.stage(), Some(WindingDown));
+        }
+        // Whoever has the key would close at the edge of the band, against an accomplice.
+        let side = if account == ALICE { Side::Sell } else { Side::Buy };
+        let Op::Place { order, .. } = immediate(side, MARK, 1) else { unreachable!() };
+        let gift = Op::place(Order { reduce_only: true, ..order });
+        assert_eq!(rejection(&office.0.send(account, [gift])), Some(Reject::AccountRestricted));
+        office.0.pass(1);
+        office.0.machine = office.back_up();
+        let request = office.wind_down();
+        office.expect(FOUNDER, under("a", Funds::ConfirmWithdrawal(request)), "Done");
+        office.0.pass(10);
+        assert_eq!(office.stage(), Some(Closed));
+    }
+}

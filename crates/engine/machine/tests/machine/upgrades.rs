@@ -189,6 +189,26 @@ fn an_upgrade_waits_while_only_a_loan_covers_the_margin_of_a_funds_positions() {
 }
 
 #[test]
+fn a_seal_does_not_check_every_restricted_account_against_every_upgrade() {
+    const FUNDS_UPGRADED: u32 = 30;
+    let (mut venue, _) = sandbox();
+    let funds =
+        [(); FUNDS_UPGRADED as usize].map(|()| venue.deploy(with_delay(DELAY, deploy(&[]))));
+    funds.iter().for_each(|it| make_a_fund(&mut venue, *it, BOB));
+    for number in 100..10_100 {
+        let open = Admin::OpenAccount { owners: vec![key(number)], deposit: Atoms::ZERO };
+        let Event::AccountOpened(account) = venue.send(AccountId::VENUE, [admin(open)])[0] else {
+            panic!()
+        };
+        venue.send(AccountId::VENUE, [set_status(account, AccountStatus::Frozen)]);
+    }
+    funds.iter().for_each(|it| venue.announce(*it, idle_code(MIGRATE)));
+    venue.seconds(2);
+    assert!(venue.left(funds[0]) < DELAY.0);
+    assert_eq!(venue.machine.last_work().users_asked, FUNDS_UPGRADED, "each has one holder");
+}
+
+#[test]
 fn a_fund_that_owes_the_venue_takes_no_deposit_but_can_be_paid_by_another_program() {
     let (mut venue, fund) = sandbox();
     let vault = venue.deploy(deploy(&[]));

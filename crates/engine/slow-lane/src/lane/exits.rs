@@ -60,46 +60,57 @@ impl SlowLane {
             || self.row.rules.waits_for_every_exit() && self.is_or_was_paused(user)
     }
 
-    /// Of the programs with an upgrade under way, those that some user is kept from leaving.
-    pub(super) fn programs_keeping_users_in(&self, exchange: &Exchange) -> BTreeSet<AccountId> {
-        let (owners, mut found) = (self.snapshot.owners.read(), BTreeSet::new());
-        if owners.stages.is_empty() {
-            return found;
-        }
-        for (user, called) in self.called.iter() {
-            let is_kept_in = self.is_kept_in(user, exchange);
-            if !is_kept_in && !self.paused().any(|it| called.binary_search(&it).is_ok()) {
-                continue;
-            }
-            let keeps_in = |program: &AccountId| match (self.is_fund(*program), is_kept_in) {
-                (false, _) => is_kept_in,
-                (true, true) => self.all_shares(user, *program) > 0,
-                // They may be pledged to the program that is paused.
-                (true, false) => self.shares(user, *program, ASIDE_TAG) > 0,
-            };
-            let upgrading = called.iter().copied().filter(|it| owners.stages.contains_key(it));
-            found.extend(upgrading.filter(keeps_in));
-        }
-        if self.row.rules.waits_for_holders() {
+    /// Of the programs with an upgrade under way, those that some user is kept from leaving. It looks once at each of
+    /// their holders, and at each account that is kept in.
+    pub(super) fn programs_keeping_users_in(
+        &self,
+        exchange: &Exchange,
+        asked: &mut u32,
+    ) -> BTreeSet<AccountId> {
+        let (owners, rules) = (self.snapshot.owners.read(), self.row.rules);
+        let (mut called, mut may_use_any) = (BTreeSet::<AccountId>::new(), false);
+        if owners.stages.keys().any(|it| !self.is_fund(*it)) {
             let paused = self.snapshot.paused.union(&self.stays.paused).copied();
-            let all = exchange.hindered().chain(paused);
-            let kept_in = Vec::from_iter(all.filter(|it| self.is_kept_in(*it, exchange)));
-            // Shares can be bought or given elsewhere, and a full list of programs does not have the later ones.
-            let may_use_any = kept_in.iter().any(|it| self.called.is_full(*it));
-            let keeps_in = |program: &AccountId| match self.is_fund(*program) {
-                true => kept_in.iter().any(|it| self.all_shares(*it, *program) > 0),
-                false => may_use_any,
-            };
-            found.extend(owners.stages.keys().copied().filter(keeps_in));
+            for user in
+                exchange.hindered().chain(paused).filter(|it| self.is_kept_in(*it, exchange))
+            {
+                *asked += 1;
+                called.extend(
+                    self.called.of(user).iter().filter(|it| owners.stages.contains_key(it)),
+                );
+                // A full list of programs does not have the later ones.
+                may_use_any |= self.called.is_full(user) && rules.waits_for_holders();
+            }
         }
+        let mut keeps_in = |&program: &AccountId| match self.is_fund(program) {
+            true => self.keeps_a_holder_in(program, exchange, asked),
+            false => may_use_any || called.contains(&program),
+        };
         // A program that owes the venue has no margin to pay from. A paused lender may leave shares without a price.
         let cannot_pay = |program: &AccountId| {
             exchange.is_hindered(*program)
-                || self.row.rules.waits_for_lenders()
+                || rules.waits_for_lenders()
                     && self.lenders_of(*program).any(|it| self.is_or_was_paused(it))
         };
-        found.extend(owners.stages.keys().copied().filter(cannot_pay));
-        found
+        owners.stages.keys().copied().filter(|it| cannot_pay(it) || keeps_in(it)).collect()
+    }
+
+    fn keeps_a_holder_in(&self, fund: AccountId, exchange: &Exchange, asked: &mut u32) -> bool {
+        self.snapshot.storage.any_holding(fund, |holder, tag| {
+            *asked += 1;
+            let has_called = || self.called.of(holder).contains(&fund);
+            if self.is_kept_in(holder, exchange) {
+                // Shares can be bought or given elsewhere.
+                return exchange.account_ids().has(holder)
+                    && (self.row.rules.waits_for_holders() || has_called())
+                    && self.all_shares(holder, fund) > 0;
+            }
+            // They may be pledged to a program that is paused.
+            tag == ASIDE_TAG
+                && self.called.of(holder).iter().any(|it| self.stays.paused.contains(it))
+                && has_called()
+                && self.shares(holder, fund, ASIDE_TAG) > 0
+        })
     }
 
     fn lenders_of(&self, program: AccountId) -> impl Iterator<Item = AccountId> {

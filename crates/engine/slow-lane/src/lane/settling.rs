@@ -25,6 +25,8 @@ pub struct BlockWork {
     pub messages: u32,
     /// The calls to programs for which settling needed the interpreter.
     pub detours: Vec<Detour>,
+    /// How often the delays of upgrades asked whether a user can leave.
+    pub users_asked: u32,
 }
 
 /// What a seal hands over.

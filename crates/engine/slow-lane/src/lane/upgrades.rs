@@ -158,7 +158,9 @@ impl SlowLane {
     /// Counts the time up to this boundary, and queues the upgrades whose delay has run out.
     pub(super) fn queue_upgrades(&mut self, exchange: &Exchange, out: &mut Output) {
         let (stages, now) = (self.snapshot.owners.read().stages.clone(), exchange.program_time());
-        let keeping_in = self.programs_keeping_users_in(exchange);
+        let mut asked = 0;
+        let keeping_in = self.programs_keeping_users_in(exchange, &mut asked);
+        self.work.users_asked = asked;
         for (program, stage) in stages {
             let Stage::Waiting { mut left, at } = stage else { continue };
             if self.exits_are_open(program, &keeping_in, exchange)
