@@ -21,7 +21,7 @@ The aim is a result as if the deposit had never come.
 |---|---|
 | Take the spent credit back at once, as a debt | Reasoned. A newcomer with no older money would owe 440 for a deposit of 400 |
 | Collect everything as a withdrawal | Reasoned. Money that was never there would leave a share, so its customer would get less than an equal one |
-| Tell late deposits by their block, and use the customer's average credit | Reasoned. It is wrong once the rate has moved between two deposits. It serves for a debt that began under rules 7 |
+| Tell late deposits by their block, and use the customer's average credit | Reasoned. It is wrong once the rate has moved between two deposits |
 | **Note each late deposit's credit, and undo the withdrawals that it paid for** | Chosen. Those are owed again, and leave their share when they are collected |
 
 ## What failed
@@ -36,8 +36,16 @@ A search mixes deposits, reversals, requests, voids, fees, covers, memory, calls
 
 A reversal can also raise the exact rate while the shortfall stays, so it voids the last proof of a rate. After these, none of 2,000 seeds failed.
 
+That search has one debt, and no vault. An independent test on processes then found three more faults.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| Only the money that the customer still had was struck. The rest left the base when it came back from a vault | Equal customers got 181,802 and 169,898, and a newcomer 93,453 of 100,000 | All that is owed is struck at once, also of a reversal from before the debt. If a deposit pays it, the rate falls, and the excess comes back |
+| Only an older deposit's reversal raised credits, although a late one bears newer debt | A newcomer got 96,198 of 100,000 | One formula for both. Each credit grows by as much as the part of the rate above the deposit's own |
+| In a debt from rules 7, a deposit without a noted credit got the customer's average | A real late deposit of 400,000 paid 363,636 | The activation gives each customer's late money to its last deposits |
+
 ## What it costs
 
-Each deposit with a reference that comes during a debt has a row until the debt ends. Reversing an older deposit looks at every customer with late money. Neither is on an order's path.
+Each deposit with a reference that comes during a debt has a row until the debt ends. A reversal looks at every customer with late money, and an activation during a debt at all the operator's references. None of it is on an order's path.
 
 Whoever has left before an older deposit is reversed keeps the lower rate, as with any later rise. What a customer never pays of a reversal is missing for the last to leave.

@@ -10,4 +10,6 @@
 
 Exempting the stops from each check was the other way. That is a list, which the next limit would be missing from.
 
-**Tests.** `nothing_that_the_customer_sets_or_uses_up_holds_it_up`, `it_closes_a_position_that_is_larger_than_any_order`, `each_of_its_orders_has_a_name_of_its_own`.
+The first version lost one guard that a stop has: it sold on a stale mark, 9% under the true price. An independent test found that, and the order now needs a trusted mark.
+
+**Tests.** `it_sells_nothing_on_a_stale_mark`, `nothing_that_the_customer_sets_or_uses_up_holds_it_up`, `it_closes_a_position_that_is_larger_than_any_order`, `each_of_its_orders_has_a_name_of_its_own`.

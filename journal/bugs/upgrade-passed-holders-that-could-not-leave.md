@@ -7,6 +7,7 @@
 **Cause.** The delay went by statuses alone, and compared a fund's margin with an equity that included its loans. A ceiling refused every call that granted trading, which leaving in kind needs.
 
 **Fix.** Under rules 8 a ceiling refuses the orders under such a grant, and not the call. The delay asks `is_kept_in` of every user and of the program, and takes the debts that a fund has noted off its equity. All of this is in the venue, so it covers deployed funds.
+A program sends no calls of its own, so the venue now also notes into which programs it has paid. Otherwise a lender's upgrade would pass a paused supplier.
 
 A debtor still cannot queue its shares. The venue cannot tell that from a pledge to a friend, which moves no money either.
 

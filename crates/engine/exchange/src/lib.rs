@@ -29,6 +29,7 @@ pub use kestrel_book::{Arrival, HINT_DISTANCE, prefetch, prefetch_all_of, prefet
 pub use kestrel_book::{InShard, SHARDS, ShardId, Sharded, place_in_shard};
 pub use kestrel_book::{claim_appends, enqueue};
 pub use limits::{ACCOUNTS_MAX, AMOUNT_MAX, LOT_VALUE_MAX, MARKETS_MAX, ORDER_LOTS_MAX};
+pub use math::pro_rata_down;
 pub use output::{Boxes, Liquidated, OutOfWork, Outcome, Output};
 pub use rules::{Accepting, At, Finishing, Listener, Rebooking, Rungs, Telling, Turns};
 pub use seam::Exchange;

@@ -2,7 +2,7 @@
 
 use crate::agents::{KeyNote, KeyNotes};
 use crate::allowance::AllowanceRow;
-use crate::late_deposits::{CreditRow, UnnotedRow};
+use crate::late_deposits::CreditRow;
 use crate::restore::collecting::SuretyRow;
 use crate::restore::debts::DebtRow;
 use crate::restore::gifts::GiverRow;
@@ -18,7 +18,6 @@ pub(crate) struct Customers {
     pub givers: SideTable<GiverRow>,
     pub key_notes: KeyNotes,
     pub credits: SideTable<CreditRow>,
-    pub unnoted: SideTable<UnnotedRow>,
     pub names: SideTable<NameRow>,
     pub recovered: SideTable<RecoveredRow>,
     pub sureties: SideTable<SuretyRow>,
@@ -41,7 +40,6 @@ pub(crate) struct CustomerEdits(
     Edits<GiverRow>,
     Edits<KeyNote>,
     Edits<CreditRow>,
-    Edits<UnnotedRow>,
     Edits<NameRow>,
     Edits<RecoveredRow>,
     Edits<SuretyRow>,
@@ -64,7 +62,6 @@ impl CustomerEdits {
         self.8.net(sink);
         self.9.net(sink);
         self.10.net(sink);
-        self.11.net(sink);
     }
 }
 
@@ -76,7 +73,6 @@ impl Customers {
             .or_else(|| self.allowances.load(key, value).map(drop))
             .or_else(|| self.givers.load(key, value).map(drop))
             .or_else(|| self.credits.load(key, value).map(drop))
-            .or_else(|| self.unnoted.load(key, value).map(drop))
             .or_else(|| self.names.load(key, value).map(drop))
             .or_else(|| self.recovered.load(key, value).map(drop))
             .or_else(|| self.sureties.load(key, value).map(drop))
@@ -91,7 +87,6 @@ impl Customers {
             self.givers.take_edits(),
             self.key_notes.rows.take_edits(),
             self.credits.take_edits(),
-            self.unnoted.take_edits(),
             self.names.take_edits(),
             self.recovered.take_edits(),
             self.sureties.take_edits(),
@@ -109,7 +104,6 @@ impl Customers {
             self.givers.all(),
             key_notes.rows.all(),
             self.credits.all(),
-            self.unnoted.all(),
             names.all(),
             recovered.all(),
             self.sureties.all(),

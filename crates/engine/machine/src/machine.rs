@@ -233,10 +233,11 @@ impl Machine {
         if rules.names_orders_across_accounts() && !self.rules().names_orders_across_accounts() {
             self.order_times.begin_naming(OrderNames::after(self.forks.histories()));
         }
-        if rules.reckons_every_flow() && !self.rules().reckons_every_flow() {
+        let lacks_credits = rules.reckons_every_flow() && !self.rules().reckons_every_flow();
+        self.exchange.activate(rules, &mut self.outbox.open.raw);
+        if lacks_credits {
             self.inherit_credits();
         }
-        self.exchange.activate(rules, &mut self.outbox.open.raw);
         self.outbox.number_all_but(None, &mut self.streams);
         self.slow.activate(rules, &self.exchange);
         self.is_past_head = self.head.id >= BlockId::FIRST;
@@ -271,7 +272,7 @@ impl Machine {
         if self.exchange.time() < self.head.time {
             self.step_back(StepBack { from: self.head.time, to: self.exchange.time() });
         }
-        self.forget_credits();
+        self.follow_the_debt();
         self.collect_at_close();
         self.drop_internal_debts();
         self.move_cutoff(self.exchange.time());

@@ -21,7 +21,7 @@ impl Row for RecoveredRow {
 /// What an account still owes of a deposit, after a reversal that fell short.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RestRow {
-    owed: Atoms,
+    pub owed: Atoms,
     /// The key that made that reversal alone under safeguards, and on which day. It matters only for a rest
     /// that rules 6 left unreported.
     by: Option<(KeyId, u64)>,
@@ -122,12 +122,11 @@ impl Machine {
         }
         let (key, wanted) = ((Letter, (account, deposit.clone())), self.uncollected(deposit)?);
         let was_owed = self.customers.rests.contains_key(&key);
+        self.undo_deposit(account, deposit, wanted);
         if was_owed {
             self.customers.rests.set(key.clone(), None);
             self.exchange.add_owed(account, -wanted);
             self.withdrawals.note_taken(wanted - due);
-        } else {
-            self.undo_deposit(account, deposit, wanted);
         }
         let (reason, out) = (TransferReason::DepositReversed, &mut self.outbox.open.raw);
         let left = wanted - self.exchange.take_back(&family, wanted, reason, out);

@@ -3,7 +3,7 @@
 use crate::{grants::*, wake_ups::*};
 use kestrel_types::AccountId;
 use kestrel_vm::Code;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(crate) struct Errands {
@@ -12,6 +12,8 @@ pub(crate) struct Errands {
     pub wake_ups: BTreeMap<WakeKey, Option<WakeRow>>,
     /// What is left of those that were used.
     pub grants: BTreeMap<GrantKey, GrantRow>,
+    /// Each program that has paid into another, with that one.
+    pub users: BTreeSet<(AccountId, AccountId)>,
     log: Vec<Replaced>,
 }
 
@@ -19,6 +21,7 @@ enum Replaced {
     Code(AccountId),
     WakeUp(WakeKey, Option<Option<WakeRow>>),
     Grant(GrantKey, Option<GrantRow>),
+    User((AccountId, AccountId)),
 }
 
 fn put_back<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, old: Option<V>) {
@@ -40,6 +43,12 @@ impl Errands {
         self.log.push(Replaced::Grant(key, self.grants.insert(key, row)));
     }
 
+    pub fn note_user(&mut self, pair: (AccountId, AccountId)) {
+        if self.users.insert(pair) {
+            self.log.push(Replaced::User(pair));
+        }
+    }
+
     #[inline]
     pub fn mark(&self) -> u32 {
         self.log.len() as u32
@@ -51,6 +60,7 @@ impl Errands {
                 Replaced::Code(program) => put_back(&mut self.new_code, program, None),
                 Replaced::WakeUp(key, old) => put_back(&mut self.wake_ups, key, old),
                 Replaced::Grant(key, old) => put_back(&mut self.grants, key, old),
+                Replaced::User(pair) => _ = self.users.remove(&pair),
             }
         }
     }

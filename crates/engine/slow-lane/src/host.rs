@@ -284,6 +284,13 @@ impl<'a> Host<'a> {
         self.block.cash.set(place, self.block.cash[place].value + amount);
     }
 
+    fn is_program(&self, account: AccountId) -> bool {
+        match self.snapshot.accounts.has(account) {
+            true => self.exchange.controls().is_program(account),
+            false => self.block.deployed.iter().rev().any(|it| it.program == account),
+        }
+    }
+
     /// Whether an earlier call has committed with an event on the account. One that is newer than the
     /// boundary reads as none whoever asks, so its events must not show in the reader's gas.
     fn is_touched(&mut self, account: AccountId) -> bool {
@@ -316,6 +323,10 @@ impl Direct for Host<'_> {
         let out = &mut self.block.output.raw;
         self.exchange.debit(from, amount, TransferReason::Program(program), out)?;
         self.add_cash(program, amount);
+        let is_anothers = from != program && amount > Atoms::ZERO;
+        if is_anothers && self.snapshot.rules.waits_for_every_exit() && self.is_program(from) {
+            self.block.errands.note_user((from, program));
+        }
         Ok(())
     }
 

@@ -161,10 +161,8 @@ impl Model {
         family.sort_by_key(|it| *it != account);
         self.operators.reversers.remove(deposit);
         let rest = exchange.withdrawals.rests.remove(&(account, deposit.clone()));
+        exchange.undo_deposit(account, deposit, rest.unwrap_or(due));
         exchange.withdrawals.let_off(account, rest.unwrap_or(0));
-        if rest.is_none() {
-            exchange.undo_deposit(account, deposit, due);
-        }
         let taken =
             exchange.take_back(&family, rest.unwrap_or(due), TransferReason::DepositReversed);
         let left = rest.unwrap_or(due) - taken;

@@ -380,6 +380,9 @@ impl<'a> Host<'a> {
         need(amount <= self.now.programs[&id].cash, Reject::CashShort)?;
         self.now.exchange.move_margin(who, amount, TransferReason::Program(id))?;
         self.note_payment(id, who, amount);
+        if amount < 0 && who != id && self.now.programs.contains_key(&who) {
+            self.now.payers.insert((who, id));
+        }
         Ok(())
     }
 

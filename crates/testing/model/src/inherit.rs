@@ -80,6 +80,12 @@ impl Model {
             model.cutoffs.is_some() && model.restores.values().next_back() == Some(&None);
         model.number_first_updates(records);
         model.now.exchange.activate(rules);
+        let deposits = model.moved_by(AccountId::VENUE).filter_map(|it| {
+            let (account, amount) = model.unrecovered(&it.movement.reference).ok()?;
+            Some(((it.block, it.movement.reference.clone()), (account, amount)))
+        });
+        let last_first = BTreeMap::from_iter(deposits).into_iter().rev();
+        model.now.exchange.inherit_credits(last_first.map(|(key, it)| (key.1, it.0, it.1)));
         model.now.pool_memory();
         model.publish();
         model.slow.open(model.last.id.number.boundary().expect("a seal came last"), &model.now);

@@ -310,7 +310,7 @@ impl Model {
         self.operators.step_back(step_back, time);
         self.now.exchange.close(time);
         self.follow_time(time);
-        self.now.exchange.forget_credits();
+        self.now.exchange.follow_the_debt();
         self.now.exchange.collect_what_is_owed();
         self.now.exchange.drop_internal_debts();
         if let Some(lineup) = self.lineup.take() {

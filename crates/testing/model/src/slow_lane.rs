@@ -28,6 +28,8 @@ pub struct Lanes {
     /// The key that gave each, if that is known.
     pub givers: BTreeMap<(AccountId, AccountId), KeyId>,
     pub delay_min: Millis,
+    /// Each program that has paid into another in this slow block, with that one.
+    pub payers: std::collections::BTreeSet<(AccountId, AccountId)>,
 }
 
 impl Lanes {
@@ -42,6 +44,7 @@ impl Lanes {
             memory,
             grants,
             givers: BTreeMap::new(),
+            payers: <_>::default(),
             delay_min: Millis(DAY_MS),
         }
     }
@@ -101,7 +104,7 @@ pub struct SlowLane {
     pub queue: VecDeque<Queued>,
     /// The wake-ups that a pause has taken out of it.
     pub put_off: Vec<Queued>,
-    /// Each account, and a program that it has called.
+    /// Each account, and a program that it has called, or paid into as a program.
     pub called: std::collections::BTreeSet<(AccountId, AccountId)>,
     /// Each family's unpaid fees, by its master.
     pub unpaid: BTreeMap<AccountId, i128>,
@@ -294,6 +297,7 @@ impl SlowLane {
         BTreeMap::from_iter(upgrades)
             .into_iter()
             .for_each(|(id, is_ok)| now.end_upgrade(id, is_ok));
+        self.called.append(&mut now.payers);
         self.queue_wake_ups(now);
         self.queue_upgrades(now);
         now.exchange.effects.clear();

@@ -121,8 +121,9 @@ impl Exchange {
 
     /// Has an account pay what a debtor owes of reversed deposits.
     pub fn collect_rests(&mut self, who: AccountId, debtor: AccountId) {
-        for (name, rest) in self.withdrawals.rests.clone().into_iter().filter(|it| it.0.0 == debtor)
-        {
+        let mut own = self.withdrawals.rests.clone();
+        own.retain(|name, _| name.0 == debtor);
+        for (name, rest) in own {
             let taken = self.take_back(&[who], rest, TransferReason::DepositReversed);
             self.withdrawals.rests.insert(name, rest - taken);
             self.withdrawals.let_off(debtor, taken);

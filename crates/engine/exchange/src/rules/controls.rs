@@ -1,7 +1,7 @@
 //! The operator's control of an account, and transfers between accounts. See `docs/traders/rules.md`.
 
 use super::entry::Incoming;
-use crate::limits::{ORDER_LOTS_MAX, check_amount};
+use crate::limits::{ORDER_LOTS_MAX, check, check_amount};
 use crate::state::{Controls, Pool};
 use crate::{Engine, Output};
 use kestrel_types::*;
@@ -58,6 +58,8 @@ impl Engine {
         let market = self.known_market(order.market)?;
         market.check_open()?;
         market.check_price(order.price)?;
+        // Its price comes from the mark.
+        check(self.is_trusted(order.market), Reject::StalePrice)?;
         order.lots = order.lots.min(ORDER_LOTS_MAX);
         // The customer can foresee a name, and a bracket that had it would bound the order.
         let brackets = Vec::from_iter(self.shards[account].brackets_of((account, order.market)));

@@ -65,6 +65,11 @@ impl Engine {
         !(self.withheld.is_empty() && self.late_money.is_empty() && self.outflows.is_empty())
     }
 
+    /// Whether the venue is in debt, or has yet to return shares or forget late money.
+    pub fn is_in_debt(&self) -> bool {
+        self.is_reckoning() || self.debt_rate().is_some()
+    }
+
     pub(super) fn add_late_money(&mut self, account: AccountId, amount: Atoms, credit: Atoms) {
         for id in [account, AccountId::VENUE] {
             let old = self.late_row(id);

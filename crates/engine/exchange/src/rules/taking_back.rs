@@ -9,8 +9,17 @@ use crate::state::{ALL_MARKETS, DebtRate, Pool};
 use crate::{Engine, Output};
 use kestrel_types::*;
 
+/// Where a deposit's money is.
+struct Found {
+    /// With its customer, once `share` is back.
+    there: Atoms,
+    withdrawn: Atoms,
+    /// What those withdrawals have left behind.
+    share: Atoms,
+}
+
 impl Engine {
-    fn unshared(&self, customer: AccountId) -> Atoms {
+    pub(super) fn unshared(&self, customer: AccountId) -> Atoms {
         self.unshared.get(&(customer, ALL_MARKETS)).copied().unwrap_or_default()
     }
 
@@ -27,12 +36,10 @@ impl Engine {
         }
     }
 
-    /// The credit that so much of a customer's late money has earned, on average.
-    pub fn average_credit(&self, account: AccountId, amount: Atoms) -> Atoms {
-        let customer = self.controls.head_of(account);
+    /// All the late money that a customer has or has withdrawn, and its credit.
+    pub fn late_money_in_all(&self, customer: AccountId) -> [Atoms; 2] {
         let (kept, used) = (self.late_money(customer), self.outflow(customer).late);
-        let all = (kept.amount + used.amount).max(Atoms(1));
-        pro_rata_down(kept.credit + used.credit, amount.min(all), all)
+        [kept.amount + used.amount, kept.credit + used.credit]
     }
 
     /// Strikes a deposit from the reckoning, before it is taken back. One from before the debt has earned no `credit`.
@@ -42,36 +49,48 @@ impl Engine {
         [amount, credit]: [Atoms; 2],
         out: &mut Output,
     ) {
-        let is_in_debt = self.is_reckoning() || self.debt_rate().is_some();
-        if !self.rules.reckons_every_flow() || !is_in_debt || amount <= Atoms::ZERO {
+        if !self.rules.reckons_every_flow() || amount <= Atoms::ZERO {
             return;
         }
-        let customer = self.controls.head_of(account);
+        let (customer, rate) = (self.controls.head_of(account), self.rate_or_zero());
+        // A fall in the rate may have cut its credit already.
+        let spared = DebtRate { debt: credit.min(rate.of(amount)), base: amount };
+        let kept = self.late_money(customer).amount;
         self.reckon_anew();
-        let [there, withdrawn] = match credit > Atoms::ZERO {
-            true => self.undo_late_deposit(customer, amount, credit),
-            false => self.undo_early_deposit(customer, amount, out),
+        let Found { there, withdrawn, share } = match credit > Atoms::ZERO {
+            true => self.undo_late_deposit(customer, spared, rate),
+            false => self.find_early_deposit(customer, amount),
         };
         self.change_outflow(customer, |it| it.withdrawn -= withdrawn);
         self.add_unshared(customer, withdrawn);
-        // Until it has been taken, it bears no more of the debt than a deposit of this moment.
+        // What comes back of a share has no credit that could go with it.
+        let more_debt = share + spared.of((there - kept).max(Atoms::ZERO));
+        self.spare_late_money([spared, rate], [more_debt, there]);
+        self.withhold(customer, -share, out);
         self.venue.net_deposits -= there;
-        self.note_late_money(customer, there);
-        self.venue.net_deposits += there;
+        // The rest is with others, and may come back to be taken. If a deposit pays it instead, the rate falls again.
+        let rest = amount - withdrawn - there;
+        self.spare_late_money([DebtRate::default(), self.rate_or_zero()], [Atoms::ZERO, rest]);
+        self.venue.net_deposits -= rest;
+        // Until it has been taken, it bears no more of the debt than a deposit of this moment.
+        self.note_late_money(customer, there + rest);
+        self.venue.net_deposits += there + rest;
     }
 
-    /// Gives how much of it is still there, and how much has been withdrawn. Other late money counts as withdrawn first.
+    fn rate_or_zero(&self) -> DebtRate {
+        self.debt_rate().unwrap_or_default().bounded()
+    }
+
+    /// Takes it and its credit, which `spared` has, from the late money. Any other counts as withdrawn first.
     fn undo_late_deposit(
         &mut self,
         customer: AccountId,
-        amount: Atoms,
-        credit: Atoms,
-    ) -> [Atoms; 2] {
+        spared: DebtRate,
+        rate: DebtRate,
+    ) -> Found {
         let (kept, outflow) = (self.late_money(customer), self.outflow(customer));
-        let there = amount.min(kept.amount);
-        // What a fall in the rate has made useless of its credit may be gone already.
-        let credit = self.debt_rate().map_or(credit, |it| credit.min(it.bounded().of(there)));
-        let credit = if there == kept.amount { kept.credit } else { credit.min(kept.credit) };
+        let (amount, there) = (spared.base, spared.base.min(kept.amount));
+        let credit = if there == kept.amount { kept.credit } else { spared.debt.min(kept.credit) };
         self.add_late_money(customer, -there, -credit);
         let used = (amount - there).min(outflow.late.amount);
         if used > Atoms::ZERO {
@@ -80,38 +99,45 @@ impl Engine {
                 it.late.amount -= used;
             });
         }
-        [there, used.min(outflow.withdrawn)]
+        let withdrawn = used.min(outflow.withdrawn);
+        let share = (rate.of(withdrawn) - spared.of(withdrawn))
+            .clamp(Atoms::ZERO, self.withheld(Some(customer)));
+        Found { there: there + share.min(amount - there - withdrawn), withdrawn, share }
     }
 
-    /// The same. The share that those withdrawals have left was never there either, so it comes back to be taken.
-    fn undo_early_deposit(
-        &mut self,
-        customer: AccountId,
-        amount: Atoms,
-        out: &mut Output,
-    ) -> [Atoms; 2] {
+    /// What the customer has counts as this deposit's first.
+    fn find_early_deposit(&self, customer: AccountId, amount: Atoms) -> Found {
         let (outflow, withheld) = (self.outflow(customer), self.withheld(Some(customer)));
         let older = self.not_lost(customer) - self.late_money(customer).amount;
         let there = older.clamp(Atoms::ZERO, amount);
         let left = (outflow.withdrawn - outflow.late.amount).max(Atoms::ZERO) + withheld;
         let gone = (amount - there).min(left);
         let share = pro_rata_down(withheld, gone, left.max(Atoms(1)));
-        self.spare_late_money([share, there + share]);
-        self.withhold(customer, -share, out);
-        [there + share, gone - share]
+        Found { there: there + share, withdrawn: gone - share, share }
     }
 
-    /// The debt is about to grow, and the older money that bears it to shrink. That is older debt, so every credit rises
-    /// with the rate.
-    fn spare_late_money(&mut self, [more_debt, less_money]: [Atoms; 2]) {
-        let older = self.money_held() - self.all_late_money().amount;
-        let Some(before) = self.debt_rate().filter(|_| older > less_money) else { return };
-        let before = before.bounded();
-        let after = DebtRate { debt: before.of(older) + more_debt, base: older - less_money };
+    /// The debt is about to grow, and some money to go that has borne the part of the rate above `spared`. Without it,
+    /// that part would have been higher all along, and so would each credit for it.
+    fn spare_late_money(&mut self, [spared, rate]: [DebtRate; 2], [more_debt, money]: [Atoms; 2]) {
+        let above = |amount| rate.of(amount) - spared.of(amount);
+        if more_debt == Atoms::ZERO && above(money) <= Atoms::ZERO {
+            return;
+        }
         // The first row has the sums.
-        let all = self.late_money.iter().skip(1).map(|(key, late)| (key.0, late.amount));
-        for (customer, late) in Vec::from_iter(all) {
-            self.add_late_money(customer, Atoms::ZERO, after.bounded().of(late) - before.of(late));
+        let all = self.late_money.iter().skip(1).map(|(key, late)| {
+            let relief = late.credit.min(rate.of(late.amount));
+            (key.0, *late, relief, (relief - spared.of(late.amount)).max(Atoms::ZERO))
+        });
+        let all = Vec::from_iter(all);
+        let borne = above(self.money_held()) - all.iter().map(|it| it.3).sum();
+        let rise = DebtRate { debt: more_debt + above(money), base: borne - above(money) };
+        if rise.debt <= Atoms::ZERO || rise.base <= Atoms::ZERO {
+            return;
+        }
+        for (customer, late, relief, for_that_part) in all {
+            let credit = relief + rise.bounded().of(for_that_part.min(AMOUNT_MAX));
+            let more = credit.min(DebtRate::MAX.of(late.amount)) - late.credit;
+            self.add_late_money(customer, Atoms::ZERO, more.max(Atoms::ZERO));
         }
     }
 

@@ -139,7 +139,8 @@ impl Controls {
         self.head_of(account)
     }
 
-    pub(crate) fn is_program(&self, account: AccountId) -> bool {
+    /// Whether it was one at the last boundary.
+    pub fn is_program(&self, account: AccountId) -> bool {
         self.deployers.contains_key(&account)
     }
 

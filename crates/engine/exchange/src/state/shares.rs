@@ -20,7 +20,7 @@ impl Default for DebtRate {
 }
 
 impl DebtRate {
-    const MAX: Self = Self { debt: Atoms(1_000_000_000), base: Atoms(1) };
+    pub const MAX: Self = Self { debt: Atoms(1_000_000_000), base: Atoms(1) };
 
     /// Rounded up.
     pub fn of(self, amount: Atoms) -> Atoms {

@@ -482,3 +482,16 @@ fn a_frozen_account_stays_frozen_while_it_is_closed_and_only_a_later_freeze_halt
         assert_eq!(office.stage(), Some(Closed));
     }
 }
+
+#[test]
+fn it_sells_nothing_on_a_stale_mark() {
+    let mut office = Office::closing();
+    let limits = SomeLimits { price_age_max: Some(Millis(1_000)), ..<_>::default() };
+    office.expect(FOUNDER, admin(Admin::Amend(Amendment::Limits(limits))), "Done");
+    office.0.pass(20);
+    // Bob is short, so he may bid although the mark is stale.
+    let Op::Place { order, .. } = limit(7, Side::Buy, 990, 6) else { unreachable!() };
+    office.0.accepts(BOB, Op::place(Order { reduce_only: true, ..order }));
+    office.0.pass(20);
+    assert_eq!((office.lots(), office.stage()), ([10, -4], Some(Stuck(Reject::StalePrice))));
+}

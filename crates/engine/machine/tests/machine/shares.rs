@@ -21,32 +21,47 @@ struct Books {
     venue: Venue,
     taken_out: BTreeMap<AccountId, i128>,
     references: u32,
+    /// Each pair can cause a debt: a winner, and a loser.
+    losers: Vec<[AccountId; 2]>,
 }
 
 impl Books {
-    /// The venue has earned fees of 600,000, and owes about 100,000.
-    fn in_debt_after(before: impl FnOnce(&mut Self)) -> Self {
+    /// The venue has earned fees of 600,000, and owes 95,000.
+    fn in_debt_under(rules: Rules, before: impl FnOnce(&mut Self)) -> Self {
+        let venue = Venue::under(rules, SAVERS);
         let mut books =
-            Self { venue: Venue::new(SAVERS), taken_out: BTreeMap::new(), references: 0 };
+            Self { venue, taken_out: BTreeMap::new(), references: 0, losers: Vec::new() };
         before(&mut books);
         books.taken_out.clear();
-        let [winner, payer, loser] = [2_000_000, 2_000_000, 55_000].map(|it| books.open(it * UNIT));
-        let [busy, falls, jumps] = [100_000, 0, 0].map(|fee| books.list(Ppm(fee)));
+        let [winner, payer] = [2_000_000; 2].map(|it| books.open(it * UNIT));
+        let busy = books.list(Ppm(100_000));
         for side in [Side::Buy, Side::Sell].repeat(3) {
             books.trade(busy, [winner, payer], side, 10_000_000);
         }
-        books.trade(falls, [winner, loser], Side::Buy, 7_500_000);
-        books.trade(jumps, [winner, loser], Side::Buy, 2_500_000);
+        books.losers = Vec::from([55_000; 2].map(|it| [winner, books.open(it * UNIT)]));
+        books.lose();
+        books
+    }
+
+    /// A jump that is then withdrawn backs an account's deficit, so nobody is deleveraged for it.
+    fn lose(&mut self) {
+        let (parties, before) = (self.losers.pop().unwrap(), self.totals().debt());
+        let [falls, jumps] = [Ppm(0); 2].map(|fee| self.list(fee));
+        self.trade(falls, parties, Side::Buy, 7_500_000);
+        self.trade(jumps, parties, Side::Buy, 2_500_000);
         for prices in [vec![(falls, Ticks(800)), (jumps, Ticks(2_000))], vec![(jumps, Ticks(MARK))]]
         {
-            books.venue.send_with(VENUE, ORACLE, [Op::SetPrices(prices)]);
+            self.venue.send_with(VENUE, ORACLE, [Op::SetPrices(prices)]);
         }
         for (market, price) in [(falls, Ticks(800)), (jumps, Ticks(MARK))] {
-            books.venue.send(VENUE, [admin(Admin::SettleMarket { market, price })]);
+            self.venue.send(VENUE, [admin(Admin::SettleMarket { market, price })]);
         }
-        books.venue.pass(10);
-        assert_eq!(books.totals().debt(), Atoms(95_000 * UNIT));
-        books
+        self.venue.pass(10);
+        assert_eq!(self.totals().debt() - before, Atoms(95_000 * UNIT));
+    }
+
+    fn in_debt_after(before: impl FnOnce(&mut Self)) -> Self {
+        Self::in_debt_under(Rules::NEWEST, before)
     }
 
     fn in_debt() -> Self {
@@ -221,6 +236,76 @@ fn an_older_deposit_that_bounces_bears_nothing_and_spends_no_credit() {
             (alices, due) = (at_first, FUNDS.0 * (held - FUNDS.0 - at_first) / claims);
         }
         books.assert_all_get(&[(BOB, due), (ALICE, alices)], &withdrawn.to_string());
+    }
+}
+
+#[test]
+fn a_deposit_that_bounces_while_its_money_is_elsewhere_moves_no_debt() {
+    for (is_reversed_first, is_fetched) in
+        [(false, true), (false, false), (true, true), (true, false)]
+    {
+        let mut older = None;
+        let mut books = Books::in_debt_after(|it| {
+            let bouncer = it.open(0);
+            let deposit = it.credit(bouncer, FUNDS.0).unwrap();
+            it.run(bouncer, Funds::Transfer { to: CAROL, amount: FUNDS }).unwrap();
+            is_reversed_first.then(|| it.reverse(deposit.clone()));
+            older = Some((bouncer, deposit));
+        });
+        let (bouncer, deposit) = older.unwrap();
+        let (due, newcomer) = (books.due(if is_fetched { FUNDS.0 } else { 0 }), books.open(0));
+        books.deposit(newcomer, FUNDS.0);
+        (!is_reversed_first).then(|| books.reverse(deposit));
+        [ALICE, newcomer].into_iter().for_each(|it| books.withdraw(it, i128::MAX));
+        match is_fetched {
+            true => _ = books.run(CAROL, Funds::Transfer { to: bouncer, amount: FUNDS }).unwrap(),
+            false => books.deposit(bouncer, FUNDS.0),
+        }
+        books.venue.pass(10);
+        let case = format!("{is_reversed_first}, {is_fetched}");
+        books.assert_all_get(&[(BOB, due), (ALICE, due), (newcomer, 0)], &case);
+    }
+}
+
+#[test]
+fn a_late_deposit_that_bounces_after_more_debt_leaves_none_of_that_to_newcomers() {
+    for withdrawn in [0, i128::MAX] {
+        let mut books = Books::in_debt();
+        let [bouncer, between, newcomer] = [0; 3].map(|it| books.open(it));
+        let (held, first) = (books.totals().net_deposits.0, books.totals().debt().0);
+        let deposit = books.credit(bouncer, 5 * FUNDS.0).unwrap();
+        books.deposit(between, FUNDS.0);
+        books.lose();
+        books.deposit(newcomer, FUNDS.0);
+        books.withdraw(bouncer, withdrawn);
+        books.reverse(deposit);
+        // The one that came between the two debts bears only the second.
+        let credit = FUNDS.0 * first / held;
+        let paid_of = |claim| claim * (held + FUNDS.0) / (held + FUNDS.0 + 2 * first + credit);
+        let due = [
+            (newcomer, 0),
+            (BOB, paid_of(FUNDS.0)),
+            (between, paid_of(FUNDS.0 + credit) - FUNDS.0),
+            (bouncer, 0),
+        ];
+        books.assert_all_get(&due, &withdrawn.to_string());
+    }
+}
+
+#[test]
+fn after_an_activation_a_reversal_tells_a_late_deposit_from_an_older_one() {
+    for is_late in [false, true] {
+        let mut bouncing = None;
+        let mut books = Books::in_debt_under(Rules(7), |it| bouncing = it.credit(ALICE, FUNDS.0));
+        let due = books.due(if is_late { 0 } else { FUNDS.0 });
+        books.venue.pass(1);
+        let late = books.credit(ALICE, FUNDS.0 / 2);
+        books.venue.seal_all();
+        books.venue.apply(Entry::Activate(Rules::NEWEST));
+        books.deposit(ALICE, FUNDS.0);
+        books.reverse(if is_late { late } else { bouncing }.unwrap());
+        let alices = if is_late { 2 * due } else { due + FUNDS.0 / 2 };
+        books.assert_all_get(&[(ALICE, alices), (BOB, due)], &is_late.to_string());
     }
 }
 

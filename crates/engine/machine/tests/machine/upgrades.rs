@@ -164,6 +164,27 @@ fn an_upgrade_waits_for_every_holder_that_the_venue_keeps_in_but_for_none_that_k
 }
 
 #[test]
+fn an_upgrade_waits_for_a_paused_program_that_has_paid_into_one_that_is_no_fund() {
+    let waits = [false, true].map(|is_undone| {
+        let (mut venue, pool) = sandbox();
+        let supplier = venue.deploy(deploy(&[]));
+        let grant = Grant { spend: Atoms(100), trade: false };
+        let mut script = vec![call_probe(pool, &[take(supplier, grant.spend)], grant)];
+        script.extend(is_undone.then(|| abort("no")));
+        venue.queue_script(ALICE, supplier, &script);
+        assert_eq!(venue.settle()[0].outcome.is_err(), is_undone);
+        venue.accepts(
+            AccountId::VENUE,
+            admin(Admin::PauseProgram { program: supplier, paused: true }),
+        );
+        venue.announce(pool, idle_code(MIGRATE));
+        venue.seconds(7);
+        venue.ownership(pool).upgrades == 0
+    });
+    assert_eq!(waits, [true, false]);
+}
+
+#[test]
 fn an_upgrade_waits_while_only_a_loan_covers_the_margin_of_a_funds_positions() {
     // The position needs half of the equity as margin.
     let lots = FUNDS.0 as u64 / 10_000;

@@ -11,7 +11,8 @@ use kestrel_types::{
     funds::{Held, HoldingsPage},
 };
 
-/// The first programs to which each account has had a call queued, from rules 5 on.
+/// The first programs to which each account has had a call queued, from rules 5 on. From rules 8 on, a program has
+/// those that it has paid into.
 pub(super) type Called = AccountLists<0x96, 256>;
 pub(super) type CalledRow = ListRow<0x96>;
 

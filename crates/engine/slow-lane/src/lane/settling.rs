@@ -202,6 +202,9 @@ impl SlowLane {
         for (key, row) in errands.grants {
             self.snapshot.grants.write().set(key, Some(row));
         }
+        for (user, program) in errands.users {
+            _ = self.called.set(user, program, true);
+        }
         for (key, row) in errands.wake_ups {
             self.snapshot.wake_ups.write().set(key, row);
         }

@@ -209,7 +209,6 @@ impl Exchange {
         if earlier < Rules(7) {
             self.inherit_shares();
         }
-        self.inherit_credits();
         if earlier < Rules(4) {
             self.adopt_default_limits();
             self.fund.old_debt = (-self.fund.untold).max(0);

@@ -100,6 +100,7 @@ impl Exchange {
     ) -> Result<(), Reject> {
         need(self.market(order.market).status == MarketStatus::Open, Reject::MarketNotOpen)?;
         self.market(order.market).check_price(order.price)?;
+        need(self.is_trusted(order.market), Reject::StalePrice)?;
         let id = loop {
             let id = self.next_order_id();
             order.client_id = name_of(id);

@@ -112,7 +112,10 @@ impl Exchange {
             self.with_sub_accounts(who).into_iter().filter_map(|it| self.account_info(it));
         let held: i128 =
             accounts.map(|it| it.total_collateral().max(it.total_equity()).0.max(0)).sum();
-        held + self.fund.away.get(&who).unwrap_or(&0)
+        let owed =
+            self.with_sub_accounts(who).into_iter().map(|it| self.withdrawals.owed_by(it)).max();
+        let to_fetch = owed.unwrap_or(0) - self.fund.unshared.get(&who).unwrap_or(&0);
+        held + self.fund.away.get(&who).unwrap_or(&0) + to_fetch.max(0)
     }
 
     fn cut_late_money(&mut self, who: AccountId) {

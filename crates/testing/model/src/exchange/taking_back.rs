@@ -1,6 +1,6 @@
 //! Reversals and retaken withdrawals during the venue's debt, as `docs/reference/rule-details.md` gives them.
 
-use super::debt::{Late, part_of};
+use super::debt::{Late, RATE_MAX, part_of};
 use super::reckoning::{at, capped};
 use super::*;
 
@@ -16,17 +16,40 @@ impl Exchange {
     /// Call it after a movement, with the sum of all credits before it.
     pub fn note_credit(&mut self, deposit: &Reference, before: i128) {
         let credit = self.late_credit() - before;
-        self.fund.credits.extend((credit > 0).then(|| (deposit.clone(), credit)));
+        self.fund.credits.extend((credit > 0).then(|| (deposit.clone(), Some(credit))));
     }
 
-    pub(super) fn inherit_credits(&mut self) {
-        self.fund.lacks_credits = self.is_reckoning();
+    /// Rules 7 noted no credits, so a customer's late money counts as its last deposits, which come first here.
+    pub fn inherit_credits(
+        &mut self,
+        deposits: impl Iterator<Item = (Reference, AccountId, i128)>,
+    ) {
+        let mut left = BTreeMap::new();
+        for (reference, account, amount) in deposits {
+            let (who, kept) = (self.head_of(account), self.late_of(account));
+            let used = self.fund.withdrawn.get(&who).copied().unwrap_or_default().1;
+            let (money, credit) =
+                left.entry(who).or_insert((kept.money + used.money, kept.credit + used.credit));
+            let amount = amount.clamp(0, *money);
+            let its = part_of(*credit, amount, *money);
+            (*money, *credit) = (*money - amount, *credit - its);
+            self.fund.credits.extend((its > 0).then_some((reference, Some(its))));
+        }
     }
 
-    pub fn forget_credits(&mut self) {
-        if !self.is_reckoning() {
-            (0..2_000).for_each(|_| _ = self.fund.credits.pop_first());
-            self.fund.lacks_credits = false;
+    fn is_in_debt(&self) -> bool {
+        self.is_reckoning() || self.share_max() > 0
+    }
+
+    /// A debt strikes what is still owed of earlier reversals, four at a close. Its end forgets the credits.
+    pub fn follow_the_debt(&mut self) {
+        if !self.is_in_debt() {
+            return (0..2_000).for_each(|_| _ = self.fund.credits.pop_first());
+        }
+        let mut rests = self.withdrawals.rests.clone();
+        rests.retain(|name, rest| *rest > 0 && self.fund.credits.get(&name.1) != Some(&None));
+        for ((account, deposit), rest) in rests.into_iter().take(4) {
+            self.undo_deposit(account, &deposit, rest);
         }
     }
 
@@ -37,58 +60,61 @@ impl Exchange {
         }
     }
 
-    /// Strikes a deposit from the reckoning, with the withdrawals that it has paid for.
+    /// Strikes a deposit from the reckoning, with the withdrawals that it has paid for, once in each debt.
     pub fn undo_deposit(&mut self, account: AccountId, deposit: &Reference, amount: i128) {
-        if !self.is_reckoning() && self.share_max() == 0 || amount <= 0 {
+        if !self.is_in_debt() || amount <= 0 {
             return;
         }
+        let Some(credit) = self.fund.credits.insert(deposit.clone(), None).unwrap_or(Some(0))
+        else {
+            return;
+        };
         self.reckon_anew();
-        let (who, kept) = (self.head_of(account), self.late_of(account));
+        let (who, kept, rate) = (self.head_of(account), self.late_of(account), capped(self.rate()));
         let (withdrawn, mut used) = self.fund.withdrawn.get(&who).copied().unwrap_or_default();
-        let all = kept.money + used.money;
-        let average = part_of(kept.credit + used.credit, amount.min(all), all);
-        let credit = self.fund.credits.get(deposit).copied();
-        let (there, undone) = match credit.or(self.fund.lacks_credits.then_some(average)) {
-            Some(mut credit @ 1..) => {
-                if self.share_max() > 0 {
-                    credit = credit.min(at(capped(self.rate()), amount.min(kept.money)));
-                }
-                let left =
-                    Late { money: kept.money - amount, credit: (kept.credit - credit).max(0) };
-                self.fund.late.remove(&who);
-                self.fund.late.extend((left.money > 0).then_some((who, left)));
-                let money = (-left.money).clamp(0, used.money);
-                used.credit -= part_of(used.credit, money, used.money);
-                used.money -= money;
-                (amount.min(kept.money), money.min(withdrawn))
-            }
-            _ => {
-                let withheld = self.withheld(Some(who));
-                let left = (withdrawn - used.money).max(0) + withheld;
-                let there = (self.not_lost(who) - kept.money).clamp(0, amount);
-                let gone = left.min(amount - there);
-                let share = part_of(withheld, gone, left);
-                self.raise_credits(share, there + share);
-                self.withhold([who; 2], -share);
-                (there + share, gone - share)
-            }
+        let (spared, withheld) = ((credit.min(at(rate, amount)), amount), self.withheld(Some(who)));
+        let (there, undone, share) = if credit > 0 {
+            let left = Late { money: kept.money - amount, credit: (kept.credit - spared.0).max(0) };
+            self.fund.late.remove(&who);
+            self.fund.late.extend((left.money > 0).then_some((who, left)));
+            let money = (-left.money).clamp(0, used.money);
+            used.credit -= part_of(used.credit, money, used.money);
+            used.money -= money;
+            let undone = money.min(withdrawn);
+            let share = (at(rate, undone) - at(spared, undone)).clamp(0, withheld);
+            ((amount.min(kept.money) + share).min(amount - undone), undone, share)
+        } else {
+            let left = (withdrawn - used.money).max(0) + withheld;
+            let there = (self.not_lost(who) - kept.money).clamp(0, amount);
+            let gone = left.min(amount - there);
+            let share = part_of(withheld, gone, left);
+            (there + share, gone - share, share)
         };
         self.fund.withdrawn.insert(who, (withdrawn - undone, used));
         self.fund.withdrawn.retain(|_, it| (it.0, it.1.money, it.1.credit) != (0, 0, 0));
         *self.fund.unshared.entry(who).or_default() += undone;
+        self.raise_credits([spared, rate], share + at(spared, (there - kept.money).max(0)), there);
+        self.withhold([who; 2], -share);
         self.net_deposits -= there;
-        self.note_late_money(who, there);
-        self.net_deposits += there;
+        let rest = amount - undone - there;
+        self.raise_credits([(0, 1), capped(self.rate())], 0, rest);
+        self.net_deposits -= rest;
+        self.note_late_money(who, there + rest);
+        self.net_deposits += there + rest;
     }
 
-    /// Late money bears nothing of a rise in the rate that an older deposit's reversal causes.
-    fn raise_credits(&mut self, more_debt: i128, less_money: i128) {
-        let late: i128 = self.fund.late.values().map(|it| it.money).sum();
-        let (older, before) = (self.net_deposits.max(0) - late, capped(self.rate()));
-        if self.share_max() > 0 && older > less_money {
-            let after = capped((at(before, older) + more_debt, older - less_money));
+    /// Some money has borne the part of the rate above `spared`. Without it, each credit for that part is higher.
+    fn raise_credits(&mut self, [spared, rate]: [(i128, i128); 2], more_debt: i128, money: i128) {
+        let above = |amount| at(rate, amount) - at(spared, amount);
+        let relief = |it: &Late| it.credit.min(at(rate, it.money));
+        let for_that_part = |it: &Late| (relief(it) - at(spared, it.money)).max(0);
+        let borne = above(self.net_deposits.max(0))
+            - self.fund.late.values().map(for_that_part).sum::<i128>();
+        let rise = (more_debt + above(money), borne - above(money));
+        if rise.0 > 0 && rise.1 > 0 {
             for it in self.fund.late.values_mut() {
-                it.credit += at(after, it.money) - at(before, it.money);
+                let credit = relief(it) + at(capped(rise), for_that_part(it).min(10_i128.pow(24)));
+                it.credit = it.credit.max(credit.min(RATE_MAX * it.money));
             }
         }
     }

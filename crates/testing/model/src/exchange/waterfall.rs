@@ -27,10 +27,8 @@ pub struct Fund {
     pub away: BTreeMap<AccountId, i128>,
     /// How much of what it owes was withdrawn during the debt, and has yet to leave its share.
     pub unshared: BTreeMap<AccountId, i128>,
-    /// The credit that each deposit has earned during the debt.
-    pub credits: BTreeMap<Reference, i128>,
-    /// Whether the debt began under rules that did not note those.
-    pub lacks_credits: bool,
+    /// The credit that each deposit has earned during the debt. None once it has been struck from the reckoning.
+    pub credits: BTreeMap<Reference, Option<i128>>,
     pub reckoning: Option<reckoning::Reckoning>,
     /// Whether the last run left bankrupt pools, deleveraging or failing pools for want of work.
     pub is_behind: bool,
