@@ -375,6 +375,11 @@ pub fn take_frame<'a>(bytes: &mut &'a [u8], max: usize) -> Result<Option<&'a [u8
 pub struct PartialFrame(Vec<u8>);
 
 impl PartialFrame {
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.0.capacity()
+    }
+
     /// Shows `consume` what was kept followed by `bytes`, and keeps what it leaves in the slice.
     pub fn feed<R>(&mut self, mut bytes: &[u8], consume: impl FnOnce(&mut &[u8]) -> R) -> R {
         if self.0.is_empty() {

@@ -182,7 +182,9 @@ async fn a_maker_leaves_a_home_that_is_far_from_the_leader_and_stays_away() -> R
 async fn an_action_is_not_refused_for_the_fate_of_another_with_its_nonce() -> Result<()> {
     use kestrel_types::{KeyGrant, Op, Permission, PublicKey, Role};
     let (mut venue, delay_ms) = (Venue::start(&[]).await?, Delay::default());
-    venue.relay_links_with(|_| [delay_ms.clone(), Delay::default()]).await?;
+    let leader = venue.cluster.leader().await?;
+    let delay_to = |node| if node == leader { delay_ms.clone() } else { Delay::default() };
+    venue.relay_links_with(|node| [delay_to(node), Delay::default()]).await?;
     let (key, wallet) = (venue.open_account().await?, kestrel_http::Wallet::generate());
     let owner = venue.client(Some(&key), Some(2)).await?;
     let grant = KeyGrant { key: PublicKey::Address(wallet.address().0), role: Role::Trader };

@@ -22,6 +22,8 @@ pub struct Settings {
     pub welcome_ops_per_s_min: u64,
     /// The most memory for requests in flight.
     pub in_flight_bytes_max: usize,
+    /// The most memory for one customer's unfinished frames. All together have twice as much.
+    pub input_bytes_max: usize,
     /// The most output that one connection may leave unread.
     pub backlog_bytes_max: usize,
     /// The most output that all connections may leave unread. The worst are dropped first.
@@ -47,6 +49,7 @@ impl Default for Settings {
             window_ops_min: 20_000,
             welcome_ops_per_s_min: 20_000,
             in_flight_bytes_max: 128 << 20,
+            input_bytes_max: 32 << 20,
             backlog_bytes_max: 32 << 20,
             all_backlog_bytes_max: 256 << 20,
             recent_bytes_max: 128 << 20,

@@ -6,6 +6,8 @@
 //! - Each shard has a thread with its own poll loop, which serves native clients and those with a [`Codec`].
 //! - HTTP has a runtime with threads of its own, and one more such loop, reached through a [`Handle`].
 
+#![deny(clippy::disallowed_types, clippy::disallowed_methods)]
+
 mod codec;
 mod coded;
 mod crowding;
@@ -110,6 +112,7 @@ pub fn run(args: GatewayArgs, routes: impl FnOnce(Handle) -> Result<axum::Router
         build: build_name(),
         ..Settings::default()
     };
+    #[allow(clippy::disallowed_methods, reason = "the shards bound what they send")]
     let (to_uplink, uplink_inbox) = mpsc::unbounded_channel();
     let shared = Arc::new(Shared::new(args.id, config, settings, to_uplink));
 

@@ -45,6 +45,7 @@ pub(crate) async fn keep_up(
             }
             Ok((reached, mut reader, writer)) => {
                 tracing::info!(replica = node.0, "link up");
+                #[allow(clippy::disallowed_methods, reason = "the shards have shared it out")]
                 let (sender, queue) = mpsc::channel(QUEUE_MAX);
                 _ = uplink.send(UplinkInput::Up(node, sender));
                 let renewal = reader.take_renewal();

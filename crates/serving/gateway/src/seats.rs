@@ -1,15 +1,17 @@
 //! Which HTTP connections may stay.
 //!
 //! When there are too many, or their unfinished requests take too much memory, the one that has
-//! been at its request or idle for longest gives way. So holding connections keeps nobody out.
+//! been at its request or idle for longest gives way. So holding connections keeps nobody out. If a network has over
+//! a quarter of what is short, it is one of that network's, so that opening them quickly does not either.
 //! A WebSocket needs no seat: its route counts it and bounds its memory, and its loop ends it when it falls silent.
 
 use futures_util::task::AtomicWaker;
+use kestrel_gateway_core::network_of;
 use parking_lot::Mutex;
 use slotmap::{DefaultKey, SlotMap};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll};
-use std::{io, net::IpAddr, pin::Pin, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, net::IpAddr, pin::Pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
@@ -26,6 +28,7 @@ const SMALL_BYTES: usize = 16 << 10;
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 
 struct Seat {
+    network: IpAddr,
     /// When its request began, or else when it was last answered.
     since: Instant,
     unanswered_bytes: usize,
@@ -45,18 +48,42 @@ impl Seat {
     }
 }
 
+/// What can run short: seats, and their excess bytes.
+type Load = [usize; 2];
+const SEATS: usize = 0;
+const BYTES: usize = 1;
+
 #[derive(Default)]
 struct Room {
     seats: SlotMap<DefaultKey, Seat>,
-    excess_bytes: usize,
+    all: Load,
+    by_network: HashMap<IpAddr, Load>,
 }
 
 impl Room {
-    fn clear(&mut self, key: DefaultKey) -> Option<Seat> {
-        self.seats.remove(key).inspect(|seat| self.excess_bytes -= seat.excess())
+    fn count(&mut self, network: IpAddr, kind: usize, old: usize, new: usize) {
+        if old != new {
+            let own = self.by_network.entry(network).or_default();
+            (self.all[kind], own[kind]) = (self.all[kind] + new - old, own[kind] + new - old);
+            if *own == Load::default() {
+                self.by_network.remove(&network);
+            }
+        }
     }
 
-    fn clear_oldest(&mut self, is_due: fn(&Seat) -> bool) {
+    fn clear(&mut self, key: DefaultKey) -> Option<Seat> {
+        let seat = self.seats.remove(key)?;
+        self.count(seat.network, BYTES, seat.excess(), 0);
+        self.count(seat.network, SEATS, 1, 0);
+        Some(seat)
+    }
+
+    fn clear_oldest(&mut self, short: usize) {
+        let most = self.by_network.iter().max_by_key(|(_, load)| load[short]);
+        let hoarder = most.filter(|(_, load)| load[short] > self.all[short] / 4).map(|it| *it.0);
+        let is_due = |seat: &Seat| {
+            (short == SEATS || seat.excess() > 0) && hoarder.is_none_or(|it| it == seat.network)
+        };
         let due = self.seats.iter().filter(|(_, seat)| is_due(seat));
         let oldest = due.min_by_key(|(_, seat)| seat.since).map(|(key, _)| key);
         if let Some(Seat { fate, .. }) = oldest.and_then(|key| self.clear(key)) {
@@ -67,11 +94,12 @@ impl Room {
 
     fn change(&mut self, key: DefaultKey, change: impl FnOnce(&mut Seat)) {
         let Some(seat) = self.seats.get_mut(key) else { return };
-        self.excess_bytes -= seat.excess();
+        let old = seat.excess();
         change(seat);
-        self.excess_bytes += seat.excess();
-        while self.excess_bytes > UNANSWERED_BYTES_MAX {
-            self.clear_oldest(|seat| seat.excess() > 0);
+        let (network, new) = (seat.network, seat.excess());
+        self.count(network, BYTES, old, new);
+        while self.all[BYTES] > UNANSWERED_BYTES_MAX {
+            self.clear_oldest(BYTES);
         }
     }
 }
@@ -83,9 +111,11 @@ impl Seats {
     pub fn seat(&self, tcp: TcpStream, peer: IpAddr, seats_max: usize) -> Seated {
         let (mut room, since, fate) = (self.0.lock(), Instant::now(), Arc::<Fate>::default());
         if room.seats.len() >= seats_max {
-            room.clear_oldest(|_| true);
+            room.clear_oldest(SEATS);
         }
-        let seat = Seat { since, unanswered_bytes: 0, fate: fate.clone() };
+        let network = network_of(peer);
+        room.count(network, SEATS, 0, 1);
+        let seat = Seat { network, since, unanswered_bytes: 0, fate: fate.clone() };
         let place = Place(self.clone(), room.seats.insert(seat), peer);
         let timer = Box::pin(sleep(IDLE_TIMEOUT));
         Seated { tcp, _taken: Taken(place.clone()), place, fate, moved_at: since, timer }
@@ -206,5 +236,26 @@ impl AsyncWrite for Seated {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.tcp).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flood_of_connections_or_of_bodies_pushes_out_only_its_own() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (seats_max, bytes) in [(10, 0), (100, 1 << 20)] {
+            let (seats, mut all) = (Seats::default(), Vec::new());
+            for host in [1].into_iter().chain([2; 30]) {
+                let tcp = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+                all.push(seats.seat(tcp, [192, 0, 2, host].into(), seats_max));
+                all[all.len() - 1].place.change(|seat| seat.unanswered_bytes = bytes);
+            }
+            assert_eq!([0, 1].map(|at| all[at].fate.has_given_way.load(SeqCst)), [false, true]);
+            drop(all);
+            assert!(seats.0.lock().by_network.is_empty());
+        }
     }
 }

@@ -3,6 +3,8 @@
 //! This crate only translates. Every request goes through the gateway's [`Handle`], under the same
 //! admission, resend and routing logic as a native client's. `docs/traders/http-api.md` is its manual.
 
+#![deny(clippy::disallowed_types, clippy::disallowed_methods)]
+
 mod access;
 mod calls;
 mod coins;
@@ -70,6 +72,10 @@ const TURNS_MAX: usize = 64;
 const FOLLOWED_ORDERS_MAX: usize = 1_000_000;
 /// Large answers that have yet to be read.
 const UNREAD_BYTES_MAX: usize = 256 << 20;
+/// Long messages on sockets that have yet to end, or to be taken on.
+const UNFINISHED_BYTES_MAX: usize = 128 << 20;
+/// What waits for sockets that are full, besides large answers.
+const BACKLOG_BYTES_MAX: usize = 192 << 20;
 /// Subscriptions that have a cursor checked at once.
 const CURSOR_CHECKS_MAX: usize = 64;
 /// Wallets that have tables, of 52 KiB each. The others' signatures are recovered.
@@ -100,6 +106,8 @@ struct Api {
     turns: Shares,
     followed_orders: Shares,
     unread_bytes: Shares,
+    unfinished_bytes: Shares,
+    backlog_bytes: Shares,
     cursor_checks: Shares,
 }
 
@@ -130,6 +138,8 @@ pub fn router(handle: Handle, account_data: AccountData, operators_tokens: Token
         turns: Shares::new(TURNS_MAX),
         followed_orders: Shares::new(FOLLOWED_ORDERS_MAX),
         unread_bytes: Shares::new(UNREAD_BYTES_MAX),
+        unfinished_bytes: Shares::new(UNFINISHED_BYTES_MAX),
+        backlog_bytes: Shares::new(BACKLOG_BYTES_MAX),
         cursor_checks: Shares::new(CURSOR_CHECKS_MAX),
     };
     // A base URL ends with a slash for clients that resolve `info` against it. Others add `/info`.

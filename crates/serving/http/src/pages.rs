@@ -3,6 +3,8 @@
 //! Each is a connection of its own to the gateway's logic, and other accounts' reads wait behind all of them. That
 //! wait goes by their rows, so a long page of live orders takes several places.
 
+#![allow(clippy::disallowed_types, reason = "each semaphore is one account's")]
+
 use kestrel_types::{AccountId, OPEN_PAGE_MAX, Orders, Query};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};

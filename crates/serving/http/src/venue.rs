@@ -11,9 +11,10 @@ use crate::{Hex, coins};
 use kestrel_client::ClientError;
 use kestrel_gateway::{Handle, Party, Share, Shares};
 use kestrel_types::*;
+use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::{num::NonZero, sync::Arc};
 
 /// Lists of more than [`OPEN_PAGE_MAX`] orders or fills that are held for one caller at once.
 const LONG_LISTS_MAX: usize = 4;
@@ -21,8 +22,8 @@ const LONG_LISTS_MAX: usize = 4;
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
 /// One customer's look-ups of signers at once. Thousands of actions could otherwise take all places for queries.
 const LOOK_UPS_MAX: usize = 512;
-/// Accounts share their [`Pages`] and their [`Pen`] if their numbers are equal modulo this.
-const PAGE_QUEUES: usize = 1_024;
+/// The accounts that have [`Pages`] and a [`Pen`]. Far fewer can be read at once.
+const DESKS_MAX: NonZero<usize> = NonZero::new(1 << 16).unwrap();
 /// Levels on each side of a book.
 pub const BOOK_DEPTH: u32 = 20;
 const PATIENCE: Duration = Duration::from_millis(1_500);
@@ -77,8 +78,7 @@ pub struct Venue {
     look_ups: Shares,
     fresh_markets: Fresh<Markets>,
     fresh_rules: Fresh<Rules>,
-    pages: Vec<Pages>,
-    pens: Vec<Pen>,
+    desks: Mutex<LruCache<AccountId, (Arc<Pages>, Pen)>>,
 }
 
 impl Venue {
@@ -99,8 +99,7 @@ impl Venue {
             look_ups: Shares::new(LOOK_UPS_MAX),
             fresh_markets: Fresh::default(),
             fresh_rules: Fresh::default(),
-            pens: Vec::from_iter((0..PAGE_QUEUES).map(|_| Pen::default())),
-            pages: Vec::from_iter((0..PAGE_QUEUES).map(|_| Pages::default())),
+            desks: LruCache::sparse(DESKS_MAX).into(),
         }
     }
 
@@ -137,12 +136,10 @@ impl Venue {
         let pages = match query {
             Query::Activity { account, .. }
             | Query::Stories { account, .. }
-            | Query::History { stream: Stream::Account(account), .. } => {
-                Some(&self.pages[account.0 as usize % PAGE_QUEUES])
-            }
+            | Query::History { stream: Stream::Account(account), .. } => Some(self.desk(account).0),
             _ => None,
         };
-        let _turn = match pages {
+        let _turn = match &pages {
             Some(pages) => Some(in_time(pages.turn(&query)).await?),
             None => None,
         };
@@ -164,7 +161,11 @@ impl Venue {
     }
 
     pub fn pen(&self, account: AccountId) -> Pen {
-        self.pens[account.0 as usize % PAGE_QUEUES].clone()
+        self.desk(account).1
+    }
+
+    fn desk(&self, account: AccountId) -> (Arc<Pages>, Pen) {
+        self.desks.lock().get_or_insert(account, <_>::default).clone()
     }
 
     /// The newest block. What is judged by the time goes by this, and not by the gateway's clock.

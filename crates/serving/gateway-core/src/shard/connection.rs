@@ -89,6 +89,7 @@ pub(super) struct Connection {
     /// The history that its logon's block is of.
     pub history: HistoryId,
     pub input: PartialFrame,
+    pub input_room: Option<Box<crate::Share>>,
     pub last_seq: u64,
     /// Set while it counts among the [senders](super::senders).
     pub usage: Option<(super::senders::Name, super::senders::Usage)>,
@@ -137,6 +138,7 @@ impl Connection {
             knew_no_block: false,
             history: HistoryId::ORIGINAL,
             input: PartialFrame::default(),
+            input_room: None,
             last_seq: 0,
             usage: None,
             is_single: false,

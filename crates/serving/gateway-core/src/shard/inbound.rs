@@ -1,7 +1,7 @@
 //! Turns a client's bytes into messages, and sends each where it belongs.
 
 use super::{ConnId, Shard, connection::Phase, requests::Incoming, rollback::Dated};
-use crate::{Leadership, ToUplink};
+use crate::{Full, Leadership, ToUplink};
 use kestrel_types::{client_wire::*, codec::*};
 
 impl Shard {
@@ -19,6 +19,20 @@ impl Shard {
                 Phase::Proving(_) | Phase::Closing => return Err(Goodbye::OutOfTurn),
             }
         }
+    }
+
+    /// Keeps the start of a frame. Beyond what a guest may send, that comes out of its sender's share.
+    pub(super) fn keep_input(&mut self, conn: ConnId, input: PartialFrame) {
+        let connection = &mut self.connections.all[conn];
+        let excess = input.bytes().saturating_sub(2 * GUEST_FRAME_BYTES_MAX);
+        connection.input_room = None;
+        if excess > 0 {
+            match self.inputs.take_many(self.senders.group_of(connection).into(), excess) {
+                Ok(room) => connection.input_room = Some(room.into()),
+                Err(Full) => return self.shut(conn, Goodbye::Overloaded),
+            }
+        }
+        connection.input = input;
     }
 
     fn first_message(

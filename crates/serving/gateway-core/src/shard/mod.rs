@@ -23,6 +23,7 @@ mod rights;
 mod rollback;
 mod senders;
 mod singles;
+mod spent;
 mod streams;
 mod sweeps;
 mod wants;
@@ -68,7 +69,9 @@ pub struct Shard {
     lineage: Option<Lineage>,
     in_flight: in_flight::InFlight,
     senders: senders::Senders,
-    spent: singles::Spent,
+    spent: spent::Spent,
+    /// The bytes of long frames that have yet to end.
+    inputs: crate::Shares,
     /// What all connections keep of answers that came before their requests.
     overtaken_bytes: usize,
     admission: admission::Admission,
@@ -98,9 +101,11 @@ pub struct Shard {
 impl Shard {
     /// A shard without connections.
     pub fn new(settings: Settings) -> Self {
+        let senders = senders::Senders::new(settings.window_ops_min);
         Self {
             settings,
-            senders: senders::Senders::new(settings.window_ops_min),
+            senders,
+            inputs: crate::Shares::new(settings.input_bytes_max),
             ..Self::default()
         }
     }
@@ -138,7 +143,7 @@ impl Shard {
         }
         let mut input = std::mem::take(&mut self.connections.all[conn].input);
         match input.feed(bytes, |bytes| self.consume(conn, bytes)) {
-            Ok(()) => self.connections.all[conn].input = input,
+            Ok(()) => self.keep_input(conn, input),
             Err(why) => self.shut(conn, why),
         }
     }

@@ -431,15 +431,13 @@ impl Shard {
         let Some(channel) = self.streams.channels.get(&Stream::Account(lead.account)) else {
             return;
         };
-        if channel.singles.awaiting(lead.id).next().is_some() {
-            self.spent.note(lead);
-        }
         let followers = channel.followers.iter().map(|it| it.conn);
         for conn in Vec::from_iter(followers.chain(channel.singles.awaiting(lead.id))) {
             let connection = &self.connections.all[conn];
             if let Some(at) = connection.find(lead.account, lead.id)
                 && self.land(connection.pending[at].1)
             {
+                self.spent.note(lead);
                 match may_run_later {
                     true => self.shut(conn, Goodbye::Overloaded),
                     false => self.seek_answer(conn, lead),

@@ -37,7 +37,7 @@ impl Shard {
             return Err(Goodbye::SeqNotRising);
         }
         let asks_for_lease = ops.iter().any(|op| matches!(op, Op::CancelOnDisconnect(Some(_))));
-        if self.answer_at_once(conn, seq, resend) {
+        if self.answer_at_once(conn, seq, resend) || self.seek_if_spent(conn, seq) {
             self.connections.all[conn].has_lease |= asks_for_lease;
             return Ok(());
         }

@@ -4,17 +4,13 @@
 //! do not follow its stream: an answer finds its connection by the request's identity.
 //!
 //! Anybody who has seen one can send copies of it. The log's first word of any copy answers them all, so the others
-//! would be a load that nothing counts. Therefore a copy is [parked](super::parked) while another is on its way, and one
-//! whose identity the log has shown to be spent only looks for its first answer.
+//! would be a load that nothing counts. Therefore a copy is [parked](super::parked) while another is on its way. One that
+//! comes later is [spent](super::spent).
 
 use super::connection::{Caller, Phase};
-use super::{ConnId, Shard, in_flight::Ticket, parked::is_parked, requests::Incoming};
+use super::{ConnId, Shard, parked::is_parked, requests::Incoming};
 use kestrel_types::*;
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-/// Of each age.
-const SPENT_MAX: usize = 1 << 16;
+use std::{collections::BTreeSet, time::Duration};
 
 /// The single requests of one account, each with whether it has yet to be let go.
 #[derive(Debug, Default)]
@@ -39,30 +35,6 @@ impl Singles {
     }
 }
 
-/// Where the first answers of recent copies lie: those since the watchdog's last round, and those before.
-#[derive(Debug, Default)]
-pub(super) struct Spent([BTreeMap<(AccountId, RequestId), NotRun>; 2]);
-
-impl Spent {
-    /// A word that leaves no updates to search may speak only of its own copy.
-    pub fn note(&mut self, lead: NotRun) {
-        if self.0[0].len() >= SPENT_MAX {
-            self.age();
-        }
-        if lead.first <= lead.last {
-            self.0[0].insert((lead.account, lead.id), lead);
-        }
-    }
-
-    pub fn age(&mut self) {
-        self.0[1] = std::mem::take(&mut self.0[0]);
-    }
-
-    fn find(&self, account: AccountId, id: RequestId) -> Option<NotRun> {
-        self.0.iter().find_map(|it| it.get(&(account, id))).copied()
-    }
-}
-
 impl Shard {
     /// Takes a request for a key that the caller has authenticated. `body` is its encoded expiry and
     /// operations. The connection's first output is the answer, and its end does not end a lease.
@@ -81,15 +53,10 @@ impl Shard {
         self.want(Stream::Account(account));
         let id = RequestId { key, session, seq };
         let singles = &mut self.streams.open(Stream::Account(account)).singles;
-        let (lead, is_copy) = (self.spent.find(account, id), singles.awaiting(id).next().is_some());
+        let is_copy = singles.awaiting(id).next().is_some();
         singles.0.insert((id, is_copy, Some(conn)));
-        let connection = &mut self.connections.all[conn];
-        connection.is_copy = is_copy;
-        if let Some(lead) = lead {
-            connection.last_seq = seq;
-            connection.pending.push_back((seq, Ticket::MAX));
-            self.seek_answer(conn, lead);
-        } else if let Err(why) = self.request(conn, Incoming { seq, resend: false, ops, body }) {
+        self.connections.all[conn].is_copy = is_copy;
+        if let Err(why) = self.request(conn, Incoming { seq, resend: false, ops, body }) {
             self.shut(conn, why);
         }
         conn

@@ -159,6 +159,12 @@ impl Share {
         grown.map(|()| self.places = places).ok_or(Full)
     }
 
+    /// Grows or shrinks.
+    pub fn resize_to(&mut self, places: usize) -> Result<(), Full> {
+        self.shrink_to(places);
+        self.grow_to(places)
+    }
+
     /// Gives back what it has beyond so many.
     pub fn shrink_to(&mut self, places: usize) {
         let less @ 1.. = self.places.saturating_sub(places) else { return };

@@ -23,13 +23,17 @@ fn message(rng: &mut impl Rng, step: u64) -> ToGateway {
     ];
     let ops = [ops.choose(rng).unwrap().clone()].into();
     let query = Query::History { stream, after, limit: id as u32 }.into();
-    match rng.random_range(0..20) {
+    match rng.random_range(0..23) {
         0 => ToGateway::Request { seq: id, resend: true, expires: Some(time), ops },
         1..8 => ToGateway::Request { seq: step, resend: rng.random(), expires: None, ops },
         8..13 => ToGateway::Subscribe { stream, after: rng.random_bool(0.7).then_some(after) },
         13..15 => ToGateway::Unsubscribe(stream),
         15..18 => ToGateway::Query { id, at_least, query },
         18 => ToGateway::WatchBlocks(rng.random()),
+        19..22 => ToGateway::Watch {
+            watch: *[Watch::Marks, Watch::Orders(market)].choose(rng).unwrap(),
+            on: rng.random_ratio(3, 4),
+        },
         _ => ToGateway::Status { id },
     }
 }

@@ -147,3 +147,28 @@ fn under_overload_a_new_leader_is_sent_the_queue_at_four_times_the_pace_at_which
     });
     assert!(sent[0] < 10 && sent[1] < 20 && sent[2] == 21, "{sent:?}");
 }
+
+#[test]
+fn a_customers_unfinished_frames_take_no_more_than_its_share() {
+    let mut rig = Rig::new(1, Settings { input_bytes_max: 1 << 20, ..Settings::default() });
+    let start = [&500_000u32.to_le_bytes()[..], &[0; 400_000]].concat();
+    let stays = [1, 1, 1, 1, 1, 2].map(|account| {
+        let user = rig.log_on(account, 0, Updates::AnswersOnly);
+        let conn = rig.send_raw(user, []);
+        rig.gateway.shard.receive(rig.now, conn, &start);
+        !rig.gateway.shard.is_closing(conn)
+    });
+    assert_eq!(stays, [true, true, true, false, false, true]);
+}
+
+#[test]
+fn one_sessions_request_on_many_connections_reaches_the_log_twice() {
+    let mut rig = Rig::new(1, Settings::default());
+    let users = Vec::from_iter((0..20).map(|_| rig.log_on(1, 0, Updates::AnswersOnly)));
+    for &user in &users {
+        rig.submit(user, order());
+        rig.run_ms(300);
+    }
+    assert_eq!(rig.venue.logged, 2);
+    assert!(users.iter().all(|it| matches!(rig.users[*it].fates()[&1], Fate::Acknowledged(..))));
+}

@@ -10,6 +10,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tokio::{runtime, sync::mpsc};
 
 pub(super) fn spawn(beside: &Task) -> io::Result<ToTask> {
+    #[allow(clippy::disallowed_methods, reason = "the shards bound what they send")]
     let ((own, mut inbox), shared) = (mpsc::unbounded_channel(), beside.shared.clone());
     let settings = Settings { feeds: 0, ..shared.settings };
     let mut task = Task {

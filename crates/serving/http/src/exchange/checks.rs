@@ -6,6 +6,8 @@
 //! of their own. On the threads that read, they would starve once reading and refusing a flood took
 //! all the time there.
 
+#![allow(clippy::disallowed_types, reason = "nobody waits for its semaphore, or is refused by it")]
+
 use crate::error::{ApiError, Result};
 use kestrel_gateway::{Lines, Party};
 use parking_lot::Mutex;

@@ -16,6 +16,7 @@ pub fn giving_way(
     pieces: impl Stream<Item = Bytes> + Send + 'static,
     turns: Shares,
 ) -> impl Stream<Item = io::Result<Bytes>> {
+    #[allow(clippy::disallowed_methods, reason = "it is one answer's")]
     let (sender, mut receiver) = mpsc::channel(1);
     let pump = tokio::spawn(async move {
         let (mut pieces, mut patience) = (pin!(pieces), PATIENCE);

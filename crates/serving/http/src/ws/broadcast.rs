@@ -124,6 +124,7 @@ impl Drop for Seat {
 
 impl Broadcasts {
     pub fn start() -> Self {
+        #[allow(clippy::disallowed_methods, reason = "only the gateway's own sources send")]
         let (news, received) = mpsc::channel(NEWS_MAX);
         tokio::spawn(hand_out(received));
         Self { sources: Mutex::default(), news }

@@ -1,8 +1,7 @@
 //! A WebSocket as its poll loop sees it.
 
-use super::{
-    Session, Taken, frames, leases::Renewer, outbox::Outbox, running::Running, wire::Wire,
-};
+use super::{Session, Taken, frames, intake::Intake, leases::Renewer};
+use super::{outbox::Outbox, running::Running, wire::Wire};
 use crate::Caller;
 use crate::error::{Result, invalid};
 use axum::body::{Body, Bytes};
@@ -34,8 +33,7 @@ pub fn open(request: Request, caller: Caller, place: Share, bytes_max: usize) ->
     tokio::spawn(async move {
         let Ok(connection) = upgrade.await else { return };
         handle.adopt(connection, move |handle, wakers, early| {
-            let frames = WebSocketContext::from_partially_read(early, Role::Server, Some(config));
-            Box::new(WebSocket::new((caller, place), (handle, wakers), frames))
+            Box::new(WebSocket::new((caller, place), (handle, wakers), (config, early)))
         });
     });
     Ok(response)
@@ -44,11 +42,19 @@ pub fn open(request: Request, caller: Caller, place: Share, bytes_max: usize) ->
 struct WebSocket {
     /// The library reads frames, but they are written by the [`Wire`].
     frames: WebSocketContext,
+    intake: Intake,
+    /// The bytes that came with its request, and have yet to be read.
+    early: VecDeque<u8>,
+    /// For what it has left unread.
+    backlog: Share,
     reader: Reader,
     /// What has been read and not yet acted on, and the room that it takes.
     ahead: VecDeque<Incoming>,
     ahead_bytes: usize,
     heard_from: Instant,
+    ahead_room: Share,
+    /// Whether its caller's share has refused that.
+    lacks_room: bool,
     renewer: Renewer,
     running: Running,
     wire: Wire,
@@ -82,7 +88,7 @@ impl WebSocket {
     fn new(
         (caller, place): (Caller, Share),
         (handle, wakers): (Handle, Wakers),
-        frames: WebSocketContext,
+        (config, early): (WebSocketConfig, Vec<u8>),
     ) -> Self {
         let Wakers { work, output, market_data } = wakers;
         let (turns, party) = (caller.api.turns.clone(), caller.sender.party);
@@ -92,8 +98,14 @@ impl WebSocket {
         let session = Session::new(caller.clone(), handle, outbox.clone(), running.clone());
         let (renewer, (ahead, ahead_bytes)) = (session.posts.renewer(), Default::default());
         let (reader, wire) = (Reader::Idle(session.into()), Wire::new(outbox));
+        let [unfinished, ahead_room] = [(); 2].map(|()| caller.api.unfinished_bytes.nothing(party));
         Self {
-            frames,
+            frames: WebSocketContext::new(Role::Server, Some(config)),
+            intake: Intake::new(unfinished),
+            early: early.into(),
+            backlog: caller.api.backlog_bytes.nothing(party),
+            ahead_room,
+            lacks_room: false,
             reader,
             ahead,
             ahead_bytes,
@@ -107,11 +119,27 @@ impl WebSocket {
         }
     }
 
+    fn read(&mut self, input: &mut dyn Read) -> std::result::Result<Message, Error> {
+        let (config, intake) = (*self.frames.get_config(), &mut self.intake);
+        let input = &mut (&mut self.early).chain(input);
+        let (bytes_max, outbox) = (config.max_message_size.unwrap_or_default(), &self.wire.outbox);
+        let read = self.frames.read(&mut Stream { input, intake, bytes_max, outbox });
+        let is_dry = matches!(&read, Err(Error::Io(it)) if it.kind() == ErrorKind::WouldBlock);
+        if is_dry && matches!(self.reader, Reader::Idle(_)) && self.ahead.is_empty() {
+            self.early.shrink_to_fit();
+            if self.intake.is_due_for_a_new_reader() {
+                self.frames = WebSocketContext::new(Role::Server, Some(config));
+            }
+        }
+        read
+    }
+
     /// Acts on the next message that has been read, if it can.
     fn take_next(&mut self) -> bool {
         let is_idle = matches!(self.reader, Reader::Idle(_));
         let Some(next) = self.ahead.pop_front_if(|_| is_idle) else { return false };
         self.ahead_bytes -= next.bytes();
+        self.ahead_room.shrink_to(self.ahead_bytes);
         match next {
             Incoming::Text(text, came_from) => self.take(text, came_from),
             Incoming::End(last_words) => self.end_with(last_words),
@@ -151,6 +179,7 @@ impl Codec for WebSocket {
         match self.reader {
             Reader::Ended => Phase::Ending,
             Reader::Idle(_) if self.ahead.is_empty() => Phase::Reading,
+            _ if self.lacks_room => Phase::Paused,
             _ if self.ahead_bytes < AHEAD_BYTES_MAX && self.renewer.has_any() => Phase::Reading,
             _ => Phase::Paused,
         }
@@ -168,7 +197,7 @@ impl Codec for WebSocket {
             } else if let Reader::Idle(session) = &mut self.reader {
                 session.posts.busy_from = busy_from;
             }
-            let next = match self.frames.read(&mut Stream { input, outbox: &self.wire.outbox }) {
+            let next = match self.read(input) {
                 Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return false,
                 Ok(Message::Close(_)) => Incoming::End(frames::last_words(Ending::Closed)),
                 Err(error) => Incoming::End(frames::close_for(&error)),
@@ -182,6 +211,7 @@ impl Codec for WebSocket {
             self.ahead_bytes += next.bytes();
             self.ahead.push_back(next);
             self.take_next();
+            self.lacks_room = self.ahead_room.grow_to(self.ahead_bytes).is_err();
         }
         true
     }
@@ -193,6 +223,9 @@ impl Codec for WebSocket {
     fn advance(&mut self) -> bool {
         if !self.caller.is_live() {
             self.end(Ending::Closed);
+        }
+        if self.backlog.resize_to(self.wire.backlog_bytes()).is_err() {
+            self.end(Ending::Behind);
         }
         self.resume();
         let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_next());
@@ -208,6 +241,7 @@ impl Codec for WebSocket {
 
     fn wrote(&mut self, count: usize) {
         self.wire.wrote(count);
+        self.backlog.shrink_to(self.wire.backlog_bytes());
     }
 
     fn unblocked(&mut self, after: Duration) {
@@ -235,12 +269,16 @@ impl Drop for WebSocket {
 /// What the library reads, and where it writes by itself, which is a pong for each ping.
 struct Stream<'a> {
     input: &'a mut dyn Read,
+    intake: &'a mut Intake,
+    bytes_max: usize,
     outbox: &'a Outbox,
 }
 
 impl Read for Stream<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.input.read(buffer)
+        let count = self.input.read(buffer)?;
+        self.intake.pass(&buffer[..count], self.bytes_max).or(Err(ErrorKind::OutOfMemory))?;
+        Ok(count)
     }
 }
 

@@ -61,6 +61,9 @@ pub fn close_for(fault: &Error) -> Bytes {
         Error::Utf8(_) => close(CloseCode::Invalid, "A text message must be UTF-8."),
         Error::Capacity(why) => close(CloseCode::Size, &why.to_string()),
         Error::Protocol(why) => close(CloseCode::Protocol, &why.to_string()),
+        Error::Io(why) if why.kind() == std::io::ErrorKind::OutOfMemory => {
+            close(CloseCode::Again, "Your sockets have too many long messages under way.")
+        }
         _ => last_words(Ending::Closed),
     }
 }

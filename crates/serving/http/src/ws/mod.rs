@@ -10,6 +10,7 @@ mod codec;
 mod feeds;
 mod follower;
 mod frames;
+mod intake;
 mod lag;
 mod leases;
 mod messages;

@@ -3,7 +3,9 @@
 //! Its queue takes only so many small messages, and a task that has a larger one waits until that is
 //! written. Whoever makes large ones first takes room from the caller's shares, and each message keeps
 //! that room until it is written, even if its task has ended. Market data is shared by all
-//! sockets. Of a book or a price only the newest waits, and trades wait only for so long.
+//! sockets. Once a socket is full, the small messages and those that wait for a place take room as well. Of a book or a price only the newest waits, and trades wait only for so long.
+
+#![allow(clippy::disallowed_types, reason = "each semaphore is one socket's")]
 
 use super::{broadcast::Topic, frames};
 use crate::error::ApiError;
@@ -12,6 +14,7 @@ use foldhash::HashMap;
 use kestrel_gateway::{Party, Shares};
 use parking_lot::Mutex;
 use serde::Serialize;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{any::Any, collections::VecDeque, sync::Arc, task::Waker};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
@@ -37,6 +40,29 @@ impl Queued {
     pub fn keeping(frames: Bytes, room: impl Send + Sync + 'static) -> Self {
         Self { _room: Some(Box::new(room)), ..frames.into() }
     }
+
+    /// Its memory, but for bytes that have room already or that all sockets share.
+    pub fn weight(&self) -> usize {
+        let is_own = self.frames.len() <= SMALL_BYTES && self.frames.is_unique();
+        size_of::<Self>() + if is_own { self.frames.len() } else { 0 }
+    }
+}
+
+/// Counts a message that cannot be queued yet.
+struct Held<'a>(&'a Shared, usize);
+
+impl<'a> Held<'a> {
+    fn new(shared: &'a Shared, bytes: usize) -> Self {
+        shared.held_bytes.fetch_add(bytes, Relaxed);
+        shared.for_output.wake_by_ref();
+        Self(shared, bytes)
+    }
+}
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        self.0.held_bytes.fetch_sub(self.1, Relaxed);
+    }
 }
 
 impl From<Bytes> for Queued {
@@ -53,6 +79,7 @@ pub struct Outbox {
 
 struct Shared {
     mail: Mutex<Mail>,
+    held_bytes: AtomicUsize,
     for_output: Waker,
     for_market_data: Waker,
     places: Arc<Semaphore>,
@@ -65,12 +92,21 @@ struct Shared {
 #[derive(Default)]
 struct Mail {
     queue: VecDeque<Queued>,
+    /// The weight of those.
+    bytes: usize,
     /// The newest message of each topic other than trades.
     states: HashMap<Topic, Bytes>,
     ping: Option<Bytes>,
     pong: Option<Bytes>,
     has_market_data: bool,
     is_last: bool,
+}
+
+impl Mail {
+    fn add(&mut self, message: Queued) {
+        self.bytes += message.weight();
+        self.queue.push_back(message);
+    }
 }
 
 impl Outbox {
@@ -80,6 +116,7 @@ impl Outbox {
         Self {
             shared: Arc::new(Shared {
                 mail: Mutex::default(),
+                held_bytes: 0.into(),
                 for_output,
                 for_market_data,
                 places,
@@ -120,16 +157,25 @@ impl Outbox {
     /// For a message whose size shows only once it is made. A large one is made again in its turn.
     pub async fn send_any_size<T: Serialize>(&self, channel: &str, data: impl Fn() -> T) {
         let make = || frames::message(channel, &data());
-        match Some(make()).filter(|it| it.len() <= SMALL_BYTES) {
-            Some(small) => self.send_frames(small).await,
-            None => self.turn().await.send_frames(make()).await,
+        let frames = make();
+        if frames.len() <= SMALL_BYTES {
+            return self.send_frames(frames).await;
         }
+        // What it is made from is about as large.
+        let _held = Held::new(&self.shared, { frames }.len());
+        self.turn().await.send_frames(make()).await;
     }
 
     pub async fn send_frames(&self, frames: Bytes) {
         let (tell, written) =
             (frames.len() > QUEUED_BYTES_MAX).then(oneshot::channel::<()>).unzip();
-        let place = self.shared.places.clone().acquire_owned().await;
+        let place = match self.shared.places.clone().try_acquire_owned() {
+            Ok(place) => Some(place),
+            Err(_) => {
+                let _held = Held::new(&self.shared, frames.len());
+                self.shared.places.clone().acquire_owned().await.ok()
+            }
+        };
         self.push(Queued::keeping(frames, (place, self.room.clone(), tell)));
         if let Some(written) = written {
             _ = written.await;
@@ -142,7 +188,7 @@ impl Outbox {
 
     /// For messages of which something else bounds the number.
     pub fn push(&self, message: Queued) {
-        self.post(|mail| mail.queue.push_back(message));
+        self.post(|mail| mail.add(message));
     }
 
     pub fn ping(&self) {
@@ -177,7 +223,7 @@ impl Outbox {
         for frames in messages.iter().cloned() {
             match topic {
                 Topic::Trades(_) | Topic::Candles(..) => {
-                    mail.queue.push_back(Queued { trades_at: Some(now), ..frames.into() })
+                    mail.add(Queued { trades_at: Some(now), ..frames.into() })
                 }
                 _ => _ = mail.states.insert(topic, frames),
             }
@@ -191,7 +237,7 @@ impl Outbox {
 
     /// Takes all that is waiting. True if the socket is then to be closed.
     pub fn take(&self, into: &mut VecDeque<Queued>) -> bool {
-        let Mail { queue, states, ping, pong, has_market_data, is_last } =
+        let Mail { queue, bytes, states, ping, pong, has_market_data, is_last } =
             &mut *self.shared.mail.lock();
         into.extend([ping.take(), pong.take()].into_iter().flatten().map(Queued::from));
         into.append(queue);
@@ -199,8 +245,12 @@ impl Outbox {
             into.extend(states.drain().map(|(_, frames)| frames.into()));
         }
         queue.shrink_to(QUEUED_MESSAGES_MAX);
-        *has_market_data = false;
+        (*bytes, *has_market_data) = (0, false);
         *is_last
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.shared.mail.lock().bytes + self.shared.held_bytes.load(Relaxed)
     }
 
     pub fn has_states(&self) -> bool {

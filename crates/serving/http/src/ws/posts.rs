@@ -1,5 +1,7 @@
 //! Requests that are posted over a socket. Each gets one answer with its id.
 
+#![allow(clippy::disallowed_types, reason = "each semaphore is one socket's")]
+
 use super::outbox::{Outbox, Queued, SMALL_BYTES};
 use super::{frames, leases::Leases, leases::Renewer, messages::Post, running::Running};
 use crate::error::{ApiError, Result, invalid};

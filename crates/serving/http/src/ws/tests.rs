@@ -132,3 +132,17 @@ async fn a_slow_reader_of_trades_misses_none_until_it_is_told_and_closed() {
     assert!((45..60).contains(&blocks.len()) && blocks.last() == Some(&blocks.len()), "{blocks:?}");
     assert!(is_closed && heard.contains("fallen behind"));
 }
+
+#[tokio::test]
+async fn all_that_waits_for_a_full_socket_counts_as_its_backlog() {
+    use futures_util::FutureExt;
+    let Socket { mut wire, .. } = Socket::new(&Broadcasts::start(), &[]).await;
+    let (outbox, text) = (wire.outbox.clone(), "x".repeat(3_000));
+    let mut sends = Vec::from_iter((0..1_000).map(|_| Box::pin(outbox.send("a", &text))));
+    sends.retain_mut(|it| tokio::task::unconstrained(it).now_or_never().is_none());
+    assert_eq!(wire.backlog_bytes(), 0, "nothing has been offered to it");
+    assert!(wire.refill(|| true));
+    assert!((3_000_000..3_100_000).contains(&wire.backlog_bytes()));
+    drop(sends);
+    assert!(wire.backlog_bytes() < 64 * 3_100);
+}

@@ -10,10 +10,14 @@ use tokio::time::Instant;
 
 /// The room for messages that a socket keeps after a burst.
 const MESSAGES_KEPT: usize = 64;
+/// A backlog up to this size needs no room, so nobody else can get its socket closed.
+const FREE_BYTES: usize = 4 << 10;
 
 pub struct Wire {
     pub outbox: Outbox,
     unwritten: VecDeque<Queued>,
+    /// What those weighed when they were taken.
+    taken_bytes: usize,
     /// Whether a part of the first has been written.
     is_cut: bool,
     stalls: Stalls,
@@ -22,7 +26,7 @@ pub struct Wire {
 impl Wire {
     pub fn new(outbox: Outbox) -> Self {
         let (unwritten, stalls) = (VecDeque::new(), Stalls::new(Instant::now()));
-        Self { outbox, unwritten, is_cut: false, stalls }
+        Self { outbox, unwritten, taken_bytes: 0, is_cut: false, stalls }
     }
 
     /// Takes the outbox's messages once the earlier ones are written. False if the socket is to end, as it
@@ -33,7 +37,16 @@ impl Wire {
         }
         self.unwritten.shrink_to(MESSAGES_KEPT);
         let is_last = self.outbox.take(&mut self.unwritten);
+        self.taken_bytes = self.unwritten.iter().map(Queued::weight).sum();
         if self.unwritten.is_empty() { !is_last } else { may_read() }
+    }
+
+    /// The memory that needs room because the client has not taken the last write whole.
+    pub fn backlog_bytes(&self) -> usize {
+        match self.unwritten.is_empty() {
+            true => 0,
+            false => (self.taken_bytes + self.outbox.waiting_bytes()).saturating_sub(FREE_BYTES),
+        }
     }
 
     pub fn name<'a>(&'a self, pieces: &mut [IoSlice<'a>]) -> usize {
