@@ -3,6 +3,7 @@
 mod access;
 #[path = "../common/mod.rs"]
 mod common;
+mod fuzzing;
 mod health;
 mod health_in_faults;
 mod homing;

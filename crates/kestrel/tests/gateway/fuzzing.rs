@@ -1,0 +1,82 @@
+//! Messages of every kind, made of small and extreme numbers, to a venue that has blocks and orders.
+
+use crate::venue::*;
+use anyhow::Result;
+use kestrel_net::NodeName;
+use kestrel_types::{client_wire::*, *};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+use tokio::{io::AsyncWriteExt, time::timeout};
+
+const EXTREMES: [u64; 8] =
+    [255, 4_095, 4_096, 65_535, (1 << 32) - 1, (1 << 63) - 1, u64::MAX - 1, u64::MAX];
+const GROWTH_KIB_MAX: u64 = 1 << 20;
+
+/// Whatever a row of numbers happens to spell. So a new kind of message or query is not forgotten.
+fn spelt<T: serde::de::DeserializeOwned>(rng: &mut impl Rng, own: AccountId) -> T {
+    loop {
+        let mut bytes = vec![rng.random_range(0..80)];
+        for _ in 0..30 {
+            let number = match rng.random_range(0..10) {
+                0..2 => *EXTREMES.choose(rng).unwrap(),
+                2..4 => own.0.into(),
+                4 => rng.random_range(0..20),
+                _ => rng.random_range(0..2),
+            };
+            codec::encode_into(&number, &mut bytes);
+        }
+        if let Ok((value, _)) = codec::decode_prefix(&bytes) {
+            return value;
+        }
+    }
+}
+
+fn message(rng: &mut impl Rng, own: AccountId, seq: u64) -> ToGateway {
+    let ops = |rng: &mut _| [spelt::<Op>(rng, own)].into();
+    match (rng.random_range(0..4), spelt(rng, own)) {
+        (0, _) => ToGateway::Query { id: seq, at_least: <_>::default(), query: spelt(rng, own) },
+        (1, _)
+        | (_, ToGateway::Request { .. } | ToGateway::Logon { .. } | ToGateway::History(_)) => {
+            ToGateway::Request { seq, resend: false, expires: None, ops: ops(rng) }
+        }
+        (_, other) => other,
+    }
+}
+
+fn peak_kib(pid: u32) -> Result<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    Ok(status.split_whitespace().skip_while(|it| *it != "VmHWM:").nth(1).unwrap_or("").parse()?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_message_of_a_customer_stops_a_node_or_takes_much_memory() -> Result<()> {
+    let mut venue = Venue::start(&[]).await?;
+    let nodes = [NodeName::Gateway(1), NodeName::Replica(NodeId(1))];
+    let pids = nodes.map(|it| venue.cluster.pid(it).unwrap());
+    let before = [peak_kib(pids[0])?, peak_kib(pids[1])?];
+    let seeds = std::env::var("FUZZ_SEEDS").map_or(Ok(10), |it| it.parse())?;
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let (mut rng, key) = (ChaCha8Rng::seed_from_u64(seed), venue.open_account().await?);
+        venue.client(Some(&key), Some(1)).await?.run(order(1, Side::Buy, 990)).await?;
+        let mut socket = venue.dial(1).await?;
+        pump(&mut session(&key, Updates::FromNow), &mut socket, |_| true).await?;
+        let (mut answers, mut messages) = socket.split();
+        for round in 0..10 {
+            let mut bytes = Vec::new();
+            (1..=100).for_each(|at| {
+                frame::put(&message(&mut rng, key.account, 100 * round + at), &mut bytes)
+            });
+            _ = messages.write_all(&bytes).await;
+            let block = Duration::from_millis(BLOCK_MS);
+            _ = timeout(block, tokio::io::copy(&mut answers, &mut tokio::io::sink())).await;
+        }
+        venue.cluster.check_alive()?;
+    }
+    venue.open_account().await?;
+    for (pid, before) in pids.into_iter().zip(before) {
+        assert!(peak_kib(pid)? - before < GROWTH_KIB_MAX);
+    }
+    venue.cluster.check_alive()
+}
