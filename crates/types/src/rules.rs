@@ -757,6 +757,12 @@ impl Rules {
         self >= Self(3)
     }
 
+    /// A close also removes the orders that its own liquidations and stops have doomed. They used to show in the books
+    /// for one more block.
+    pub fn removes_what_the_close_dooms(self) -> bool {
+        self >= Self(8)
+    }
+
     /// A position's reduce-only orders and isolated collateral end with it. Under version 1 they
     /// stayed.
     pub fn clears_leftovers(self) -> bool {

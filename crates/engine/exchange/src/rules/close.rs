@@ -24,7 +24,7 @@ impl Engine {
         self.measure_premiums(out);
         self.fire_dead_men(self.venue.time, out);
         self.pull_debtors_orders(out);
-        self.remove_doomed(out);
+        let looks_left = self.remove_doomed(out);
         self.remove_doomed_exits(out);
         self.wind_down_settled(out);
         self.return_vacated();
@@ -43,6 +43,7 @@ impl Engine {
         self.review_brackets(out);
         self.heed_missed_marks();
         self.fire_triggers(out);
+        self.remove_newly_doomed(looks_left, out);
         self.review_brackets(out);
         self.make_triggers_due(self.market_ids());
         self.return_withheld(out);

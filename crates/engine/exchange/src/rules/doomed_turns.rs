@@ -10,23 +10,37 @@ use kestrel_types::*;
 use smallvec::SmallVec;
 
 impl Engine {
-    pub(super) fn remove_doomed(&mut self, out: &mut Output) {
-        let _stage = kestrel_workers::path::stage("doomed");
-        self.firm_dooms.clear();
-        let mut from = std::mem::take(&mut self.venue.turns.doomed);
+    /// Gives the looks that are left for [`Self::remove_newly_doomed`].
+    pub(super) fn remove_doomed(&mut self, out: &mut Output) -> u32 {
+        let from = std::mem::take(&mut self.venue.turns.doomed);
         // A long backlog keeps to the usual pace, which gateways can follow.
         let is_burst = from == StakeKey::default() && self.block.work.is_spent(Phase::Removals);
         let burst = self.block.work.allowed(if is_burst { DOOMED_BURST } else { 0 });
-        let mut left = self.block.work.left(Phase::Doomed) + burst;
+        self.remove_doomed_from(from, self.block.work.left(Phase::Doomed) + burst, out)
+    }
+
+    /// Removes what the close's later steps have doomed, so that no book shows it ahead of orders that have traded.
+    pub(super) fn remove_newly_doomed(&mut self, left: u32, out: &mut Output) {
+        let has_any = self.shards.iter().any(|it| !it.dooms.is_empty());
+        if self.rules.removes_what_the_close_dooms() && left > 0 && has_any {
+            self.remove_doomed_from(StakeKey::default(), left, out);
+            self.return_vacated();
+        }
+    }
+
+    fn remove_doomed_from(&mut self, mut from: StakeKey, mut left: u32, out: &mut Output) -> u32 {
+        let _stage = kestrel_workers::path::stage("doomed");
+        self.firm_dooms.clear();
         while self.shards.iter().any(|it| !it.dooms.is_empty()) {
             let is_cut_off;
             (from, is_cut_off) = self.take_turns(from, &mut left, out);
             if is_cut_off {
                 self.venue.turns.doomed = from;
-                return;
+                return 0;
             }
         }
         self.books.forget_passed(Search::Takers);
+        left
     }
 
     /// Gives some of the stakes from one on their turns. Says which is next, and whether that must wait for the next

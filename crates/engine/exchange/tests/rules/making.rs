@@ -94,6 +94,17 @@ fn a_sweep_stops_filling_a_protected_maker_within_the_match() {
 }
 
 #[test]
+fn the_close_whose_stop_trips_a_protection_removes_the_quotes() {
+    let left = [Rules(7), Rules::NEWEST].map(|rules| {
+        let mut desk = quoting(protect(None, Some(2_000), None, Some(500))).under(rules);
+        desk.script("3 sell 60@90 ioc stop=99\n mark 0 99\n close");
+        assert_eq!([1, 2].map(|it| desk.held(it)), [30, 30]);
+        desk.account(1).open_orders
+    });
+    assert!(left[0] > 1 && left[1] == 1, "{left:?}");
+}
+
+#[test]
 fn fills_add_up_only_within_their_window_and_net_each_other_out() {
     let mut desk = quoting(protect(None, None, Some(1_500), None));
     desk.script("3 sell 10@90 ioc\n 3 buy 10@110 ioc\n 3 sell 10@90 ioc m1");

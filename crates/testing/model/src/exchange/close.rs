@@ -36,7 +36,7 @@ impl Exchange {
         self.passed_in_samples = 0;
         self.market_ids().into_iter().for_each(|market| self.measure_premium(market));
         self.pull_debtors_quotes();
-        self.remove_doomed();
+        let looks_left = self.remove_doomed();
         self.remove_left_over();
         let items_left = self.wind_down();
         self.clear_leftovers();
@@ -69,6 +69,10 @@ impl Exchange {
         self.search_for_missed_orders();
         self.resume_unfinished();
         self.fire_triggers();
+        if looks_left > 0 {
+            self.remove_doomed_from(Default::default(), looks_left);
+            self.clear_leftovers();
+        }
         self.review_brackets();
         self.make_due(&self.markets_with_triggers());
         (self.made_due_by, self.met_by, self.spare_steps) = Default::default();

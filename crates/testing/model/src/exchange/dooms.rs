@@ -124,15 +124,22 @@ impl Exchange {
         orders.any(|it| it.order.market == market && !it.doom.is_by_cancel_all)
     }
 
-    pub(super) fn remove_doomed(&mut self) {
+    /// Gives the looks that are left.
+    pub(super) fn remove_doomed(&mut self) -> usize {
         let first = std::mem::take(&mut self.next_doomed);
+        let is_burst = first == Default::default() && self.removals >= self.budget(BLOCK_REMOVALS);
+        let burst = if is_burst { self.budget(BURST_LOOKS) } else { 0 };
+        self.remove_doomed_from(first, self.budget(CLOSE_LOOKS) + burst)
+    }
+
+    pub(super) fn remove_doomed_from(
+        &mut self,
+        first: (AccountId, MarketId),
+        mut left: usize,
+    ) -> usize {
         let mut turns: Vec<_> = self.to_look_at.keys().copied().collect();
         turns.sort_by_key(|stake| *stake < first);
-        let is_burst = first == Default::default() && self.removals >= self.budget(BLOCK_REMOVALS);
-        let (mut turns, mut left) = (
-            VecDeque::from(turns),
-            self.budget(CLOSE_LOOKS) + if is_burst { self.budget(BURST_LOOKS) } else { 0 },
-        );
+        let mut turns = VecDeque::from(turns);
         while let Some(stake) = turns.pop_front() {
             let ids = self.to_look_at.remove(&stake).expect("it is listed");
             let mut orders = self.orders_in(stake.0, stake.1);
@@ -149,11 +156,13 @@ impl Exchange {
                 self.to_look_at.insert(stake, next..=*ids.end());
                 turns.push_back(stake);
                 if left == 0 {
-                    return self.next_doomed = stake;
+                    self.next_doomed = stake;
+                    return 0;
                 }
             }
             left -= now.len();
         }
+        left
     }
 
     /// Removes the doomed orders that would be in the way of an operation.

@@ -20,6 +20,8 @@ pub struct Promises {
     drifted: Drifts,
     /// Each live bracket, with the lots that its entry has filled less those of its exits.
     brackets: Vec<(AccountId, Bracket, i128)>,
+    /// The orders that only later rules would have given a cancelled one's place in a bracket.
+    untied: Vec<(AccountId, ClientOrderId)>,
     /// The key behind each account's grant to a program, and behind its last announcement for one.
     givers: BTreeMap<(AccountId, AccountId), KeyId>,
     announcers: BTreeMap<AccountId, (AccountId, KeyId)>,
@@ -104,6 +106,10 @@ impl Promises {
     }
 
     fn exits_close_what_was_opened(&mut self, step: &Step, machine: &mut Machine) -> bool {
+        // An activation does not tie what earlier rules have left loose.
+        for (who, id) in self.untied.extract_if(.., |_| machine.rules().hands_brackets_on()) {
+            self.brackets.retain(|it| it.0 != who || it.1.ids().all(|own| own != id));
+        }
         for update in &step.block.updates {
             let who = update.head.account;
             let is_answered = |it: &&Request| {
@@ -123,6 +129,12 @@ impl Promises {
                 }
                 let asks_for_id =
                     matches!(op, Op::Place { order, .. } if order.client_id.0 == u64::MAX);
+                if let (Some(_), Event::Placed { order, .. }) = (cancelled, &events[0])
+                    && asks_for_id
+                    && !machine.rules().hands_brackets_on()
+                {
+                    self.untied.push((who, order.client_id));
+                }
                 self.follow_brackets(who, cancelled.take().filter(|_| asks_for_id), events);
                 if let Event::Cancelled { client_id, .. } = events[0] {
                     cancelled = Some(client_id);
