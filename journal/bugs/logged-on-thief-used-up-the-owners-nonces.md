@@ -8,6 +8,8 @@ Found by a test of 0.7.0 from outside.
 
 **Fix.** A nonce that is over 10 s ahead is always verified. The thief can still spend all nearer ones, so a stop whose nonce is spent runs under that nonce plus a day, as cancels do after a step back.
 
-**Test.** `test_a_thief_who_spends_every_near_nonce_cannot_keep_its_token`.
+A test of that fix found that the thief's own unsigned cancels went a day on too, and filled the room there. Now an action is verified before it does.
+
+**Test.** `test_a_thief_who_spends_every_near_nonce_cannot_keep_its_token` and `test_only_a_signed_cancel_passes_a_floor_that_lies_ahead`.
 
 **Cost.** A recent kill, veto or revocation of a token is no longer refused for a used nonce.

@@ -9,6 +9,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from random import Random
 from time import sleep
+from typing import Any
 
 import websocket
 from conftest import Venue
@@ -68,7 +69,8 @@ def unharmed(venue: Venue) -> Iterator[ExitStack]:
 def test_sockets(venue: Venue) -> None:
     user, key = venue.wallets[0]["address"], venue.wallets[0]["private_key"]
     streams = [{kind: 1} for kind in ("book", "trades", "account")]
-    feeds = [
+    reads: list[Any] = READS
+    feeds: list[object] = [
         *({"type": "kestrelStream", "stream": it, "after": 1, "afterTime": 1} for it in streams),
         *({"type": "kestrelStream", "stream": it} for it in streams),
         *({"type": it, "user": user} for it in ("userFills", "orderUpdates", "webData2")),
@@ -80,7 +82,7 @@ def test_sockets(venue: Venue) -> None:
         if random.random() < 0.5:
             method = random.choice(["subscribe", "unsubscribe"])
             return {"method": method, "subscription": random.choice(feeds)}
-        request = {"type": "info", "payload": {**random.choice(READS), "user": user}}
+        request = {"type": "info", "payload": {**random.choice(reads), "user": user}}
         if random.random() < 0.3:
             action = signed(key, random.choice(ACTIONS), nonce())
             request = {"type": "action", "payload": action}

@@ -7,6 +7,7 @@ import os
 import signal
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
+from time import sleep
 from typing import Any
 
 import ccxt.pro
@@ -287,3 +288,20 @@ def test_an_order_that_has_waited_in_its_socket_is_refused_but_not_a_cancel(
             os.kill(replica, signal.SIGCONT)
     codes = {it["id"]: it["response"]["payload"].get("code") for it in heard}
     assert (codes[17], codes[18]) == (429, 503), heard
+
+
+def test_only_a_signed_cancel_passes_a_floor_that_lies_ahead(maker: Customer) -> None:
+    socket, nothing = maker.logged_on(), {"type": "kestrelCancelAll", "asset": 2}
+    forged = maker.forge(nothing)
+
+    def below_the_floor(sign: Any) -> Any:
+        """None if the venue was too slow to have it there."""
+        sleep(1.2)  # So that these nonces are new.
+        for nonce in range(first := now() + 8_000, first + 1_100):
+            send_action(socket, forged | {"nonce": nonce})
+        has_risen = all(['"ok"' in socket.recv() for _ in range(1_100)])
+        told = post(socket, sign(nothing))["status"]
+        return told if has_risen and now() < first else None
+
+    assert eventually(lambda: below_the_floor(maker.forge), 120) == "err"
+    assert eventually(lambda: below_the_floor(maker.sign), 120) == "ok"

@@ -19,8 +19,8 @@ fn spelt<T: serde::de::DeserializeOwned>(rng: &mut impl Rng, own: AccountId) -> 
         let mut bytes = vec![rng.random_range(0..80)];
         for _ in 0..30 {
             let number = match rng.random_range(0..10) {
-                0..2 => *EXTREMES.choose(rng).unwrap(),
-                2..4 => own.0.into(),
+                0..3 => *EXTREMES.choose(rng).unwrap(),
+                3 => own.0.into(),
                 4 => rng.random_range(0..20),
                 _ => rng.random_range(0..2),
             };
@@ -60,14 +60,13 @@ async fn no_message_of_a_customer_stops_a_node_or_takes_much_memory() -> Result<
         println!("seed {seed}");
         let (mut rng, key) = (ChaCha8Rng::seed_from_u64(seed), venue.open_account().await?);
         venue.client(Some(&key), Some(1)).await?.run(order(1, Side::Buy, 990)).await?;
-        let mut socket = venue.dial(1).await?;
-        pump(&mut session(&key, Updates::FromNow), &mut socket, |_| true).await?;
-        let (mut answers, mut messages) = socket.split();
-        for round in 0..10 {
+        for _ in 0..10 {
+            let mut socket = venue.dial(1).await?;
+            // Its key may have revoked itself.
+            _ = pump(&mut session(&key, Updates::FromNow), &mut socket, |_| true).await;
+            let (mut answers, mut messages) = socket.split();
             let mut bytes = Vec::new();
-            (1..=100).for_each(|at| {
-                frame::put(&message(&mut rng, key.account, 100 * round + at), &mut bytes)
-            });
+            (1..=300).for_each(|at| frame::put(&message(&mut rng, key.account, at), &mut bytes));
             _ = messages.write_all(&bytes).await;
             let block = Duration::from_millis(BLOCK_MS);
             _ = timeout(block, tokio::io::copy(&mut answers, &mut tokio::io::sink())).await;

@@ -76,6 +76,8 @@ pub struct Venue {
     pub first_sizes: FirstSizes,
     pub long_lists: Shares,
     look_ups: Shares,
+    /// Turns at the first answers of revoked keys, which take long and must hold up no live one.
+    pub revoked_keys: Shares,
     fresh_markets: Fresh<Markets>,
     fresh_rules: Fresh<Rules>,
     desks: Mutex<LruCache<AccountId, (Arc<Pages>, Pen)>>,
@@ -97,6 +99,7 @@ impl Venue {
             first_sizes: FirstSizes::default(),
             long_lists: Shares::new(LONG_LISTS_MAX),
             look_ups: Shares::new(LOOK_UPS_MAX),
+            revoked_keys: Shares::new(LOOK_UPS_MAX),
             fresh_markets: Fresh::default(),
             fresh_rules: Fresh::default(),
             desks: LruCache::sparse(DESKS_MAX).into(),

@@ -127,7 +127,7 @@ impl Admitted {
                 logon.inspect(|it| it.note_answer(&checked, &answer));
                 match answer {
                     Ok(ack) if checked.is_plain() => checked.worded(venue, &ack),
-                    other => Box::pin(checked.response(venue, other)).await,
+                    other => Box::pin(checked.response(api, other)).await,
                 }
             }
             Err(error) => {

@@ -5,7 +5,7 @@
 
 use super::{Checked, DAY_MS, Signer, Submitted, logon, may_predate, statuses};
 use crate::error::{ApiError, Result, invalid};
-use crate::venue::Venue;
+use crate::{Api, venue::Venue, venue::in_time};
 use kestrel_client::{ClientError, Doubt, Refusal};
 use kestrel_gateway::{Party, Share};
 use kestrel_types::*;
@@ -30,7 +30,7 @@ pub(super) async fn turn_of_the_revoked(
     signer: &Signer,
     nonce: u64,
 ) -> Result<Box<Share>> {
-    let turn = venue.look_up_turn(party).await?;
+    let turn = in_time(venue.revoked_keys.wait(party)).await?;
     let [own, later] = [nonce, nonce.saturating_add(DAY_MS)].map(|it| signer.has_spent(venue, it));
     match tokio::try_join!(own, later)? {
         (false, false) => invalid(statuses::rejection(Reject::NotPermitted)),
@@ -40,11 +40,13 @@ pub(super) async fn turn_of_the_revoked(
 
 impl Checked {
     /// The last word on it, given the first.
-    pub(super) async fn fate(&mut self, venue: &Venue, word: Submitted) -> Result<Submitted> {
+    pub(super) async fn fate(&mut self, api: &Api, word: Submitted) -> Result<Submitted> {
+        let venue = &api.venue;
         let mut word = self.made_sure(venue, (self.nonce, self.expires), word).await?;
         let is_taken = word.as_ref().is_ok_and(|it| !self.is_answered_by(&it.update));
         if (never_ran(&word) || is_taken && self.is_stop())
             && let expires @ Some(_) = self.expiry_a_day_on(venue).await?
+            && logon::is_well_signed(api, self).await?
         {
             let later = (self.nonce + DAY_MS, expires);
             word = self.made_sure(venue, later, self.submit_as(&venue.handle, later).await).await?;

@@ -4,10 +4,10 @@
 //! which names this venue, is recent, and has run as new on this socket. So a signature from elsewhere will not do, and
 //! neither will one that has been used or left lying. The engine checks the key and the token for every action, and so ends the right with either.
 
-use super::{Checked, Ids, Submitted, statuses};
+use super::{Checked, Ids, Submitted, checks::weight_of, statuses};
 use crate::error::{ApiError, Result};
-use crate::signing::{Signed, Vouched};
-use crate::{Caller, TokenKind, venue::Venue};
+use crate::signing::{Dialect, Signed, Vouched};
+use crate::{Api, Caller, TokenKind, venue::Venue};
 use kestrel_types::*;
 use std::sync::OnceLock;
 
@@ -86,4 +86,21 @@ pub(super) async fn check_token(venue: &Venue, action: &Checked) -> Result<()> {
     };
     let is_live = venue.keys(key.account).await?.iter().any(|it| it.0 == token);
     if is_live { Ok(()) } else { Err(ApiError::BadToken) }
+}
+
+/// Whether an action's wallet has signed it, even if a logon has stood for that so far.
+pub(super) async fn is_well_signed(api: &Api, action: &mut Checked) -> Result<bool> {
+    let Some(signed) = action.body.take_if(|it| it.vouched.is_some()) else { return Ok(true) };
+    let ticket =
+        api.checks.join(action.party, true, weight_of(signed.action.get().len()), false)?;
+    let (address, runtime) =
+        (action.signer.address, ticket.runtime().expect("it has no time here"));
+    let check = ticket.run(async move || {
+        let signs =
+            |dialect| signed.reading(dialect).is_ok_and(|it| signed.signer(&it) == Some(address));
+        Ok((Dialect::default().and_others().into_iter().any(signs), signed))
+    });
+    let (is_signed, signed) = runtime.spawn(check).await.expect("a panic ends the process")?;
+    action.body = Some(signed);
+    Ok(is_signed)
 }

@@ -109,6 +109,7 @@ struct Checked {
     signer: Signer,
     nonce: u64,
     class: Class,
+    party: Party,
     /// Set if its key is revoked, so that it only looks for its first answer. It is a turn of whoever has brought it.
     look_up: Option<Box<Share>>,
     /// Whether its nonce lies so far ahead that it needs room.
@@ -218,6 +219,7 @@ impl Checked {
             signer,
             nonce,
             class,
+            party,
             look_up,
             is_early,
             bar,
@@ -267,8 +269,9 @@ impl Checked {
         self.ids.appear_in(answer) || others.any(|it| it.appear_in(answer))
     }
 
-    async fn response(&mut self, venue: &Venue, submitted: Submitted) -> Result<Outcome> {
-        let ack = match self.fate(venue, submitted).await? {
+    async fn response(&mut self, api: &Api, submitted: Submitted) -> Result<Outcome> {
+        let venue = &api.venue;
+        let ack = match self.fate(api, submitted).await? {
             Err(ClientError::Refused(Refusal::Superseded)) => {
                 if let [Op::Move(sent), ..] = &*self.batch.ops
                     && self_service::was_redone(venue, &self.signer, self.nonce, sent).await?
