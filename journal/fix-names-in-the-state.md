@@ -52,7 +52,7 @@ None of this has been timed.
 - A FIX replace leaves its shard, as a change of leverage does.
 - There is a new operation, a new event and two queries, all from rules 8 on. Clients of 0.7.0 read the event as `Done`.
 
-`AvgPx` is still 0 for an order whose earlier fills a connection has not seen. The state has no room for each order's turnover.
+The state has no room for each order's turnover. So a logon reads the account's last 1,000 fills if it needs any, and `AvgPx` is still 0 for an order that has earlier ones.
 
 ## How it is checked
 

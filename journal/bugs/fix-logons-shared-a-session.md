@@ -10,6 +10,6 @@
 
 Looking again after the old fence lost. It needs all logons to agree on which session to keep, and leaves the other two faults.
 
-**Cost.** A logon has up to four rounds of requests, where it had one. Each uses one of the 128 sessions that a key remembers. A key whose forgotten sessions lie in the future cannot log on until then.
+**Cost.** A logon has up to four rounds of requests, where it had one. Each uses one of the 128 sessions that a key remembers, so rules 8 forget ended ones first. A key whose forgotten sessions lie in the future cannot log on until then.
 
 **Test.** `of_two_logons_in_any_order_only_the_later_trades_and_holds_a_lease`, over 8,192 interleavings, and `a_logon_works_once_even_if_its_key_has_forgotten_it`.

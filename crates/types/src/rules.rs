@@ -925,6 +925,11 @@ impl Rules {
         self >= Self(7)
     }
 
+    /// A key forgets the sessions that have been ended before one that is only idle. Each FIX logon leaves such a one.
+    pub fn forgets_ended_sessions_first(self) -> bool {
+        self >= Self(8)
+    }
+
     /// The venue remembers the [names](Op::Name) of FIX requests. Before, only their connection and the archive did.
     pub fn keeps_names(self) -> bool {
         self >= Self::FIRST_WITH_NAMES

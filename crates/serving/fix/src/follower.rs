@@ -167,9 +167,9 @@ impl Follower {
     ) {
         let mut ahead = past::events_by_order(self.steps.iter().map(|it| &it.event));
         let found = found.iter().copied().chain(std::iter::repeat(None));
-        for (&(id, _), told) in asked.iter().zip(found) {
+        for (&(id, as_of), told) in asked.iter().zip(found) {
             let (present, ahead) = (self.orders.get(id), ahead.remove(&id).unwrap_or_default());
-            if let Some(order) = past::before(&ahead, told, present) {
+            if let Some(order) = past::before(&ahead, as_of, told, present) {
                 self.orders.put(order);
             }
         }

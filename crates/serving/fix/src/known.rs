@@ -1,6 +1,6 @@
 //! What a session knows of one account's orders: the live ones, the last that have ended, and their names.
 
-use crate::names;
+use crate::{names, past::EarlierFills};
 use foldhash::{HashMap, HashSet};
 use kestrel_types::*;
 use std::collections::VecDeque;
@@ -36,6 +36,10 @@ impl Known {
         if told.terms.map(OrderTerms::without_fired_trigger) == self.story.terms {
             (self.story.terms, self.story.changed) = (told.terms, told.changed);
         }
+    }
+
+    pub fn read_at(&self) -> Option<BlockId> {
+        self.read_at
     }
 
     /// With what has filled.
@@ -75,14 +79,20 @@ pub struct KnownOrders {
     former_aliases: VecDeque<ClientOrderId>,
     /// The aliases at the stream's start, of the orders that had ended by the logon.
     inherited: HashMap<ClientOrderId, Box<str>>,
+    earlier_fills: EarlierFills,
     /// See [`Names::ahead_until`].
     pub ahead_until: Millis,
 }
 
 impl KnownOrders {
     /// For a stream that starts after this update.
-    pub fn inherit(live: Vec<Known>, names: Names, after: UpdateSeq) -> Self {
-        let mut this = Self { ahead_until: names.ahead_until, ..Self::default() };
+    pub fn inherit(
+        live: Vec<Known>,
+        names: Names,
+        earlier_fills: EarlierFills,
+        after: UpdateSeq,
+    ) -> Self {
+        let mut this = Self { ahead_until: names.ahead_until, earlier_fills, ..Self::default() };
         names.first.into_iter().for_each(|id| this.note_taken(id));
         for LaterName { order, name, update } in names.later {
             this.aliases.insert(name.id, Alias { order, update });
@@ -131,6 +141,7 @@ impl KnownOrders {
         self.forget_oldest();
         let (id, has_ended) = (order.story.id, !order.story.fate.is_live());
         order.alias = self.take_alias(id).or(order.alias);
+        order.traded = order.traded.or_else(|| self.earlier_fills.sum_of(&order, order.read_at?));
         self.orders.insert(id, order.into());
         self.ended.extend(has_ended.then_some(id));
     }

@@ -34,12 +34,13 @@ fn ends_order(event: &Event) -> bool {
 /// `told` is the archive's story, and `present` what the logon has read. None if no event is ahead.
 pub fn before(
     ahead: &[&Event],
+    as_of: BlockId,
     told: Option<OrderStory>,
     present: Option<&Known>,
 ) -> Option<Known> {
     let told = told.filter(|it| it.fate.is_live());
     if let Some(whole) = told.filter(|it| it.terms.is_some()) {
-        return Some(Known::new(whole, None));
+        return Some(Known::new(whole, Some(as_of)));
     }
     let OrderStep { id, market, .. } = ahead.iter().find_map(|it| OrderStep::of(it))?;
     // If this one ends, a live order with its id is a later one.
@@ -51,7 +52,7 @@ pub fn before(
     let stated = size.map(|it| (Millis::ZERO, it)).or(told.and_then(|it| it.stated));
     let (fate, terms) = (OrderFate::Open, present.and_then(|it| it.story.terms));
     let story = OrderStory { id, market, fate, lots, terms, stated, changed: None };
-    let mut order = Known::new(story, None);
+    let mut order = Known::new(story, Some(as_of));
     // Only its fills still tell its tag.
     let tag =
         ahead.iter().find_map(|it| if let Event::Filled(fill) = it { fill.tag } else { None });
@@ -85,4 +86,31 @@ fn sizes_before(ahead: &[&Event]) -> Sizes {
         }
     }
     sizes
+}
+
+/// An account's last fills before the logon, by order. The state does not keep what an order's fills came to.
+#[derive(Default)]
+pub struct EarlierFills(HashMap<ClientOrderId, Vec<(BlockId, Ticks, Lots)>>);
+
+impl FromIterator<Happening> for EarlierFills {
+    fn from_iter<I: IntoIterator<Item = Happening>>(items: I) -> Self {
+        let mut all = HashMap::<_, Vec<_>>::default();
+        for Happening { head, event, .. } in items {
+            if let Event::Filled(fill) = event
+                && let Some(order) = fill.client_id
+            {
+                all.entry(order).or_default().push((head.id, fill.price, fill.lots));
+            }
+        }
+        Self(all)
+    }
+}
+
+impl EarlierFills {
+    /// The [sum](Known::traded) of an order as it stood after a block, if all its fills are here.
+    pub fn sum_of(&self, order: &Known, as_of: BlockId) -> Option<u128> {
+        let own = self.0.get(&order.story.id)?.iter().filter(|it| it.0 <= as_of);
+        let is_whole = own.clone().map(|it| it.2.0).sum::<u64>() == order.filled().0;
+        is_whole.then(|| own.map(|(_, price, lots)| u128::from(price.0) * u128::from(lots.0)).sum())
+    }
 }

@@ -45,6 +45,8 @@ pub struct Start {
     /// The last update before the block in which `told` lies or ends.
     pub after: UpdateSeq,
     pub told: Position,
+    /// Whether the account had later updates by the logon.
+    pub has_missed: bool,
     pub orders: KnownOrders,
 }
 

@@ -112,9 +112,16 @@ impl Key {
         let time = |id: &SessionId| if is_nonce { id.0 } else { id.0 >> 20 };
         let past: Vec<_> = ids.iter().filter(|id| time(id) <= now.0).collect();
         let is_free = |id: &&SessionId| !leased.contains(id);
+        let is_over = |id: &&SessionId| {
+            let is_ended = self.sessions.iter().any(|it| it.id == **id && it.highest == u64::MAX);
+            is_ended && time(id) + 60_000 <= now.0
+        };
         let forgotten = match past.len() >= PAST_SESSIONS_MAX {
             true if is_nonce => past.into_iter().filter(is_free).min(),
-            true => past.into_iter().find(is_free),
+            true => {
+                let mut free = past.into_iter().filter(is_free);
+                free.clone().find(is_over).or_else(|| free.next())
+            }
             false => ids.iter().filter(is_free).min().filter(|_| ids.len() >= SESSIONS_MAX),
         };
         if let Some(forgotten) = forgotten {

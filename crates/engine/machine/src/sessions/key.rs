@@ -16,6 +16,8 @@ const PAST_MAX: usize = 128;
 const SESSIONS_MAX: usize = 1_024;
 /// How many nonces an address may have beyond the [`NONCE_LEAD`], besides those.
 const EARLY_MAX: usize = 1_024;
+/// A session that can run no more is the first to go, once the floor that it leaves is below any client's clock.
+const ENDED_AGE_MIN: Millis = Millis(2 * CLOCK_SKEW_MAX.0);
 
 #[derive(Clone, Copy)]
 pub(super) struct Session {
@@ -168,7 +170,11 @@ impl Key {
             may_go(last_past).next()
         } else {
             // A native session can last for weeks, while many short ones come and go.
-            may_go(last_past).min_by_key(|(_, session)| session.row.last_answer)
+            let is_over = |it: &Session| {
+                let is_ended = it.row.seq == u64::MAX && rules.forgets_ended_sessions_first();
+                is_ended && it.id.time() + ENDED_AGE_MIN <= now
+            };
+            may_go(last_past).min_by_key(|(_, it)| (!is_over(it), it.row.last_answer))
         };
         chosen.map(|(at, _)| at)
     }

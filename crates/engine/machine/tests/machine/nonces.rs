@@ -252,3 +252,14 @@ fn a_revoked_address_adds_nothing_to_its_accounts_stream() {
     let [new, resent] = venue.feed.not_run[..] else { panic!("both are told") };
     assert!(new.first > new.last && (resent.first, resent.last) == (first, first));
 }
+
+#[test]
+fn an_ended_session_is_forgotten_before_an_idle_one_unless_it_is_recent() {
+    for (rules, age, stays) in [(8, 60_000, true), (8, 50_000, false), (7, 60_000, false)] {
+        let mut venue = Venue::under(Rules(rules), 1);
+        let session = |number| SessionId::at(START - Millis(age), number).0;
+        assert!(runs(&mut venue, KeyId(0), session(0), 1));
+        assert!((1..200).all(|it| runs(&mut venue, KeyId(0), session(it), u64::MAX)));
+        assert_eq!(runs(&mut venue, KeyId(0), session(0), 2), stays);
+    }
+}

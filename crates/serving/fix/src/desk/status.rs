@@ -59,6 +59,15 @@ impl Desk {
             };
             unknown_order(message, STATUS, office).with(ORD_REJ_REASON, "5").with_text(text)
         });
+        let report = match (message.find(CL_ORD_ID), office.follower.orders.get(id)) {
+            (Some(asked), Some(order)) if order.name() != asked => {
+                // A request that is sent again is answered under its own name, whichever the order has by now.
+                let is_nameless = order.story.tag().is_none() && order.alias.is_none();
+                let is_own = is_nameless || message.find(MSG_TYPE) != Some("H");
+                report.with(if is_own { CL_ORD_ID } else { ORIG_CL_ORD_ID }, asked)
+            }
+            _ => report,
+        };
         office.link.send(report.with(EXEC_ID, NO_EXECUTION).echoing(message, &[ORD_STATUS_REQ_ID]));
         Ok(Plan::Nothing)
     }

@@ -14,7 +14,7 @@ pub async fn starts(
 ) -> Result<(Vec<Start>, Millis), Failure> {
     let Some(cursor) = cursor else {
         let now = |(_, key): &(_, KeyInfo)| {
-            start(key.account, key.last_update, Position::end_of(key.last_update))
+            start(key.account, key.last_update, Position::end_of(key.last_update), false)
         };
         let times = join_all(keys.iter().map(|it| time_of_last_update(handle, it))).await;
         return Ok((keys.iter().map(now).collect(), times.into_iter().max().unwrap_or_default()));
@@ -42,8 +42,8 @@ async fn time_of_last_update(handle: &impl Venue, (head, key): &(BlockHead, KeyI
     found.and_then(|(_, page)| Some(page.first()?.0.time)).unwrap_or_default().max(head.time)
 }
 
-fn start(account: AccountId, after: UpdateSeq, told: Position) -> Start {
-    Start { account, after, told, orders: KnownOrders::default() }
+fn start(account: AccountId, after: UpdateSeq, told: Position, has_missed: bool) -> Start {
+    Start { account, after, told, has_missed, orders: KnownOrders::default() }
 }
 
 /// One account's updates in the archive.
@@ -79,11 +79,12 @@ async fn resume(
         last.check(past.handle.query(past.at_least, query).await)?;
     }
     let whole = told.update.0.saturating_sub(u64::from(told.place != Position::LAST));
-    let after = match past.block_after(whole).await? {
+    let next = past.block_after(whole).await?;
+    let after = match next {
         Some(block) => first_where(whole, |after| past.is_in(block, after)).await?,
         None => whole,
     };
-    Ok(start(past.account, UpdateSeq(after), told))
+    Ok(start(past.account, UpdateSeq(after), told, next.is_some()))
 }
 
 /// The start of the run of numbers that ends with `last` and for which something holds. Short runs take few tests.

@@ -4,15 +4,16 @@
 
 use super::{ask, venue::Venue};
 use crate::known::{Known, KnownOrders};
-use crate::{markets::Markets, names, session::Start};
+use crate::{markets::Markets, names, past::EarlierFills, session::Start};
 use futures_util::future::try_join_all;
 use kestrel_types::*;
 use std::time::Duration;
 use tokio::time::timeout;
 
-/// The archive is asked about so many live orders at most, which bounds its work.
+/// The archive is asked about so many live orders and fills at most, which bounds its work.
 const STORIES_MAX: usize = 1_000;
-const ARCHIVE_PATIENCE: Duration = Duration::from_secs(1);
+const FILLS_MAX: u32 = 1_000;
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Reads each account's orders, and gives the markets.
 pub async fn read(
@@ -23,7 +24,7 @@ pub async fn read(
 ) -> Result<Markets, QueryError> {
     let accounts = starts.iter_mut().map(|start| async move {
         let reader = Reader { handle, account: start.account, at_least };
-        start.orders = reader.all(start.after, trades).await?;
+        start.orders = reader.all(start, trades).await?;
         Ok(())
     });
     let markets = async { ask!(handle, at_least, Query::Markets, Reply::Markets) };
@@ -37,21 +38,31 @@ struct Reader<'a, V> {
 }
 
 impl<V: Venue> Reader<'_, V> {
-    /// Orders have the names that they had after this update.
-    async fn all(&self, after: UpdateSeq, trades: bool) -> Result<KnownOrders, QueryError> {
-        let (live, mut names) = match self.handle.rules().keeps_names() {
+    async fn all(&self, start: &Start, trades: bool) -> Result<KnownOrders, QueryError> {
+        let (mut live, mut names) = match self.handle.rules().keeps_names() {
             true => tokio::try_join!(self.live_orders(), self.names())?,
             false => (self.live_stories().await?, Names::default()),
         };
+        let as_of = live.iter().filter_map(Known::read_at).fold(self.at_least, BlockId::max);
         // It may have sent orders before the venue kept names.
-        if trades && names.first.len() < NAMES_KEPT as usize {
-            let ended = match self.handle.rules().keeps_names() {
-                true => if_quick(self.last_ended()).await.unwrap_or_default(),
-                false => self.last_ended().await?,
-            };
-            names.first.splice(..0, ended);
-        }
-        Ok(KnownOrders::inherit(live, names, after))
+        let lacks_names = trades && names.first.len() < NAMES_KEPT as usize;
+        let lacks_fills = start.has_missed || live.iter().any(|it| it.traded.is_none());
+        let (_, fills, ended) = tokio::join!(
+            if_quick(self.add_pasts(&mut live, as_of)),
+            if_quick(self.last(Topic::Fills, if lacks_fills { FILLS_MAX } else { 0 }, as_of)),
+            if_quick(self.last(
+                Topic::Endings,
+                if lacks_names { NAMES_KEPT as u32 } else { 0 },
+                as_of
+            )),
+        );
+        // Before rules 8 they are all that tells which names are taken.
+        let ended = ended.or(self.handle.rules().keeps_names().then(Vec::new));
+        let ended = ended.ok_or(QueryError::Unavailable)?;
+        let ids = ended.iter().filter_map(|it| Some(OrderStep::of(&it.event)?.id));
+        names.first.splice(..0, ids.filter(|id| names::is_given(*id)));
+        let fills = EarlierFills::from_iter(fills.unwrap_or_default());
+        Ok(KnownOrders::inherit(live, names, fills, start.after))
     }
 
     async fn live_orders(&self) -> Result<Vec<Known>, QueryError> {
@@ -66,13 +77,13 @@ impl<V: Venue> Reader<'_, V> {
                 Known::new(OrderStory { stated, ..OrderStory::live(&order) }, Some(head.id))
             }));
         }
-        if_quick(self.add_pasts(&mut all, at_least)).await;
         Ok(all)
     }
 
     /// The state does not say when an order last changed, or that it had a trigger which has fired.
     async fn add_pasts(&self, live: &mut [Known], as_of: BlockId) -> Result<(), QueryError> {
         let tagged = live.iter_mut().rev().filter(|it| it.story.tag().is_some());
+        let tagged = tagged.filter(|it| it.story.changed.is_none());
         let tagged = Vec::from_iter(tagged.take(STORIES_MAX));
         if !tagged.is_empty() {
             let ids = tagged.iter().map(|it| (it.story.id, as_of)).collect();
@@ -115,14 +126,20 @@ impl<V: Venue> Reader<'_, V> {
         Ok(all)
     }
 
-    /// The names among the last orders that have ended, oldest first.
-    async fn last_ended(&self) -> Result<Vec<ClientOrderId>, QueryError> {
-        let (from, to, limit) = (Millis::ZERO, Millis(u64::MAX), NAMES_KEPT as u32);
-        let wanted = Activity { topic: Topic::Endings, from, to, newest: true, limit };
+    /// The last so many events of a topic, oldest first.
+    async fn last(
+        &self,
+        topic: Topic,
+        limit: u32,
+        at_least: BlockId,
+    ) -> Result<Vec<Happening>, QueryError> {
+        if limit == 0 {
+            return Ok(Vec::new());
+        }
+        let wanted =
+            Activity { topic, from: Millis::ZERO, to: Millis(u64::MAX), newest: true, limit };
         let query = Query::Activity { account: self.account, wanted };
-        let (_, page) = ask!(self.handle, self.at_least, query, Reply::Activity)?;
-        let ids = page.items.iter().filter_map(|it| Some(OrderStep::of(&it.event)?.id));
-        Ok(ids.filter(|id| names::is_given(*id)).collect())
+        Ok(ask!(self.handle, at_least, query, Reply::Activity)?.1.items)
     }
 }
 

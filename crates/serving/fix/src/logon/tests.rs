@@ -51,7 +51,8 @@ async fn a_logon_needs_no_archive_and_asks_it_little() {
         _ => Err(QueryError::Unavailable),
     });
     let (after, orders) = Default::default();
-    let mut starts = [Start { account: OWN, after, told: Position::end_of(after), orders }];
+    let mut starts =
+        [Start { account: OWN, after, told: Position::end_of(after), has_missed: false, orders }];
     state::read(&venue, &mut starts, BlockId::default(), true).await.unwrap();
     assert_eq!(starts[0].orders.count(), 30_000);
     assert_eq!(starts[0].orders.get(ClientOrderId(1)).unwrap().filled(), Lots(4));

@@ -151,3 +151,11 @@ fn the_last_500_reports_of_a_whole_family_can_be_sent_again() {
     rig.send("2", "7=2|16=0");
     assert_eq!(rig.heard(&[MSG_TYPE]), ["8"; 500]);
 }
+
+#[test]
+#[should_panic(expected = "FIX 4.4 has it only in other messages")]
+fn known_a_fill_has_a_tag_that_an_engine_with_the_stock_dictionary_rejects() {
+    let mut rig = from_the_start();
+    rig.update((OWN, 1), None, vec![placed("a"), filled("a", 1, 9)]);
+    assert_eq!(rig.heard(&[TRD_MATCH_ID]), ["-"; 2], "FIX 4.4 has it only in other messages");
+}

@@ -202,7 +202,10 @@ impl Rig {
 
     /// It has had no turn, so it has not heard its line's welcome.
     fn unserved(terms: Option<Terms>, after: UpdateSeq, told: Position) -> Self {
-        Self::at(terms, Start { account: OWN, after, told, orders: KnownOrders::default() })
+        Self::at(
+            terms,
+            Start { account: OWN, after, told, has_missed: false, orders: KnownOrders::default() },
+        )
     }
 
     fn at(terms: Option<Terms>, start: Start) -> Self {

@@ -1,8 +1,8 @@
 //! What a session knows of earlier connections' orders and names.
 
 use super::*;
-use crate::known::Known;
-use kestrel_types::{LaterName, Names, Naming, OrderRef, QueryError};
+use crate::{known::Known, past::EarlierFills};
+use kestrel_types::{Happening, LaterName, Names, Naming, OrderRef, QueryError};
 
 const ANSWER: [Tag; 4] = [CL_ORD_ID, EXEC_TYPE, ORD_STATUS, ORD_REJ_REASON];
 const AGED: Option<Millis> = Some(Millis(WALL.0 - 3_600_000));
@@ -19,11 +19,17 @@ fn later(order: &str, name: &str, update: u64) -> LaterName {
 
 /// Its stream starts after update 10, and its fence is there.
 fn resumed(live: Vec<Known>, names: Names) -> Rig {
+    resumed_with(live, names, EarlierFills::default())
+}
+
+fn resumed_with(live: Vec<Known>, names: Names, fills: EarlierFills) -> Rig {
     let after = UpdateSeq(10);
     let terms = Terms { fence: FENCE, fenced_at: after, lease: None, salt: 0 };
-    let orders = KnownOrders::inherit(live, names, after);
-    let mut rig =
-        Rig::at(Some(terms), Start { account: OWN, after, told: Position::end_of(after), orders });
+    let orders = KnownOrders::inherit(live, names, fills, after);
+    let mut rig = Rig::at(
+        Some(terms),
+        Start { account: OWN, after, told: Position::end_of(after), has_missed: false, orders },
+    );
     rig.messages();
     rig
 }
@@ -172,4 +178,38 @@ fn a_look_up_serves_only_the_order_that_it_was_for() {
     rig.send("D", &format!("97=Y|{}", bid("y")));
     rig.tell_stories(question, vec![None], None);
     search_for(&mut rig, &["y"]);
+}
+
+#[test]
+fn a_status_says_which_name_was_asked_for() {
+    let names = Names { later: vec![later("a", "b", 9)], ..Names::default() };
+    let mut rig = resumed(vec![live("a")], names);
+    rig.send("D", &format!("97=Y|{}", bid("a")));
+    rig.send("H", "11=a");
+    rig.send("H", "11=old");
+    let question = search_for(&mut rig, &["old"]);
+    rig.tell_stories(question, vec![OrderStory::after(None, head(1), &filled("old", 1, 0))], AGED);
+    assert_eq!(rig.heard(&[CL_ORD_ID, ORIG_CL_ORD_ID, EXEC_TYPE]), ["a - I", "b a I", "old - I"]);
+}
+
+#[test]
+fn the_mean_price_counts_earlier_fills_if_the_logon_has_read_them_all() {
+    let earlier = |(block, lots)| {
+        let event = filled("a", lots, 0);
+        Happening { head: head(block), update: UpdateSeq(block), place: 0, event }
+    };
+    for (fills, mean) in [(vec![(2, 1), (3, 3), (6, 2)], "100"), (vec![(3, 3), (6, 1)], "0")] {
+        let fills = EarlierFills::from_iter(fills.into_iter().map(earlier));
+        let mut rig = resumed_with(vec![live("a")], Names::default(), fills);
+        rig.send("H", "11=a");
+        assert_eq!(rig.heard(&[AVG_PX]), [mean]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "its mean price is lost")]
+fn known_an_order_whose_fills_the_archive_has_dropped_has_no_mean_price() {
+    let mut rig = resumed(vec![live("a")], Names::default());
+    rig.send("H", "11=a");
+    assert_eq!(rig.heard(&[AVG_PX]), ["100"], "its mean price is lost");
 }
