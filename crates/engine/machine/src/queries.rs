@@ -122,6 +122,16 @@ impl Machine {
         self.exchange.account_ids().has(account).then_some(account).ok_or(Reject::UnknownAccount)
     }
 
+    fn traded_orders(&self, account: AccountId, after: OrderId) -> Result<Reply, Reject> {
+        let orders = self.exchange.orders(account, after, OPEN_PAGE_MAX)?.into_iter();
+        let traded = |it: OrderInfo| self.exchange.traded_by(account, it.order.client_id);
+        Ok(Reply::TradedOrders(orders.map(|it| (it, traded(it))).collect()))
+    }
+
+    fn names_from(&self, account: AccountId, from: u64) -> Result<Reply, Reject> {
+        Ok(Reply::Names(self.names[self.known(account)?].page(account, from).into()))
+    }
+
     fn liquidatable_from(&mut self, first: AccountId) -> Vec<AccountId> {
         let rest = self.exchange.account_ids().starting_at(first.slot() as u32);
         let mut page = Vec::from_iter(rest.take(PAGE_MAX as usize));
@@ -141,14 +151,8 @@ impl Machine {
             Query::Orders { account, after, limit } => {
                 Reply::Orders(self.exchange.orders(*account, *after, PAGE_MAX.min(*limit))?)
             }
-            Query::TradedOrders { account, after } => {
-                let orders = self.exchange.orders(*account, *after, OPEN_PAGE_MAX)?.into_iter();
-                let traded = |it: OrderInfo| self.exchange.traded_by(*account, it.order.client_id);
-                Reply::TradedOrders(orders.map(|it| (it, traded(it))).collect())
-            }
-            Query::Names { account, from } => {
-                Reply::Names(self.names[self.known(*account)?].page(*account, *from).into())
-            }
+            Query::TradedOrders { account, after } => self.traded_orders(*account, *after)?,
+            Query::Names { account, from } => self.names_from(*account, *from)?,
             Query::Order { account, order } => Reply::Orders(
                 self.exchange.order(self.known(*account)?, order).into_iter().collect(),
             ),

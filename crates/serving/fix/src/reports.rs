@@ -12,7 +12,6 @@ pub const NO_ORDER: &str = "NONE";
 /// The `Side` of an order that the archive no longer tells.
 pub const UNDISCLOSED: &str = "7";
 pub const STATUS: &str = "I";
-const RESTATED: &str = "D";
 pub const REJECTED: &str = "8";
 /// The decimal places of an `AvgPx`, and those of a tick in which it is reckoned.
 const MEAN_PLACES: u32 = 8;
@@ -54,7 +53,7 @@ pub fn exec_type(event: &Event) -> Option<&'static str> {
         }
         Event::Cancelled { .. } | Event::Removed { .. } => "4",
         Event::Replaced { .. } => "5",
-        Event::Triggered { .. } => RESTATED,
+        Event::Triggered { .. } => "D",
         Event::Filled(_) => "F",
         _ => return None,
     })
@@ -89,7 +88,6 @@ pub fn of_order(account: AccountId, exec_type: &str, order: &Known, market: &Mar
         .with(LEAVES_QTY, size(open))
         .with(CUM_QTY, market.sizes.text(order.filled().0, 0))
         .with(AVG_PX, Scale::places(MEAN_PLACES).text(mean_price(order, market).unwrap_or(0), 0))
-        .with_any(EXEC_RESTATEMENT_REASON, (exec_type == RESTATED).then_some("99"))
         .with_any(TRANSACT_TIME, story.changed.map(|it| timestamp(it.1)));
     story.terms.inspect(|terms| add_terms(&mut report, terms, market));
     match story.fate {

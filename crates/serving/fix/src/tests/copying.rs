@@ -159,3 +159,12 @@ fn known_a_fill_has_a_tag_that_an_engine_with_the_stock_dictionary_rejects() {
     rig.update((OWN, 1), None, vec![placed("a"), filled("a", 1, 9)]);
     assert_eq!(rig.heard(&[TRD_MATCH_ID]), ["-"; 2], "FIX 4.4 has it only in other messages");
 }
+
+#[test]
+#[should_panic(expected = "FIX 4.4 requires it")]
+fn known_the_report_of_a_fired_trigger_lacks_its_restatement_reason() {
+    let (mut rig, client_id) = (from_the_start(), id("a"));
+    let fired = Event::Triggered { client_id, market: MarketId(0), order_id: OrderId(1) };
+    rig.update((OWN, 1), None, vec![placed("a"), fired]);
+    assert_eq!(rig.heard(&[EXEC_RESTATEMENT_REASON]), ["-", "99"], "FIX 4.4 requires it");
+}
