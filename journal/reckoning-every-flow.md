@@ -36,12 +36,13 @@ A search mixes deposits, reversals, requests, voids, fees, covers, memory, calls
 
 A reversal can also raise the exact rate while the shortfall stays, so it voids the last proof of a rate. After these, none of 2,000 seeds failed.
 
-That search has one debt, and no vault. An independent test on processes then found three more faults.
+That search has one debt, and no vault. An independent test on processes then found four more faults.
 
 | Fault | How it showed | Fix |
 |---|---|---|
 | Only the money that the customer still had was struck. The rest left the base when it came back from a vault | Equal customers got 181,802 and 169,898, and a newcomer 93,453 of 100,000 | All that is owed is struck at once, also of a reversal from before the debt. If a deposit pays it, the rate falls, and the excess comes back |
 | Only an older deposit's reversal raised credits, although a late one bears newer debt | A newcomer got 96,198 of 100,000 | One formula for both. Each credit grows by as much as the part of the rate above the deposit's own |
+| A second reversal took what the first had left owing for its own money, and missed a withdrawal | Equal customers got 380,645 and 361,290 | A customer has a row of what is struck and yet to be taken, and that is taken first. The search now ties money up in positions |
 | In a debt from rules 7, a deposit without a noted credit got the customer's average | A real late deposit of 400,000 paid 363,636 | The activation gives each customer's late money to its last deposits |
 
 ## What it costs

@@ -1,7 +1,6 @@
 //! The credit that each deposit has earned during the venue's present debt, which its reversal takes back.
 
 use crate::Machine;
-use crate::customers::Customers;
 use crate::side_table::{Letter, SIDE_TABLES};
 use kestrel_exchange::pro_rata_down;
 use kestrel_types::{table::Row, *};
@@ -62,6 +61,10 @@ impl Machine {
         }
     }
 
+    fn is_struck(&self, deposit: &Reference) -> bool {
+        matches!(self.customers.credits.get(&(Letter, deposit.clone())), Some(CreditRow::Struck))
+    }
+
     /// Strikes what is to be taken back of a deposit from the reckoning, once in each debt.
     pub(crate) fn undo_deposit(&mut self, account: AccountId, deposit: &Reference, amount: Atoms) {
         if !self.rules().reckons_every_flow()
@@ -83,7 +86,7 @@ impl Machine {
     /// Call it at each close, after the exchange's. A debt strikes what is still owed of earlier reversals, and its end
     /// forgets the credits.
     pub(crate) fn follow_the_debt(&mut self) {
-        let Customers { credits, rests, .. } = &mut self.customers;
+        let credits = &mut self.customers.credits;
         let is_owed = self.exchange.owing().next().is_some();
         if credits.is_empty() && !is_owed {
             return;
@@ -92,12 +95,9 @@ impl Machine {
             let forgotten = Vec::from_iter(credits.keys().take(FORGOTTEN_A_CLOSE).cloned());
             return forgotten.into_iter().for_each(|key| credits.set(key, None));
         }
-        let is_struck =
-            |it: &Reference| matches!(credits.get(&(Letter, it.clone())), Some(CreditRow::Struck));
-        let due =
-            rests.iter().filter(|((_, name), rest)| rest.owed > Atoms::ZERO && !is_struck(&name.1));
-        let due =
-            Vec::from_iter(due.take(STRUCK_A_CLOSE).map(|(key, rest)| (key.1.clone(), rest.owed)));
+        let owed = self.exchange.owing().flat_map(|it| self.rests_of(it.0));
+        let due = owed.filter(|((_, name), _)| !self.is_struck(&name.1)).take(STRUCK_A_CLOSE);
+        let due = Vec::from_iter(due.map(|(key, rest)| (key.1.clone(), rest.owed)));
         due.into_iter()
             .for_each(|((account, deposit), owed)| self.undo_deposit(account, &deposit, owed));
     }

@@ -86,12 +86,20 @@ impl Machine {
             .sum()
     }
 
+    /// Those of which an account still owes anything.
+    pub(crate) fn rests_of(
+        &self,
+        debtor: AccountId,
+    ) -> impl Iterator<Item = (&<RestRow as Row>::Key, &RestRow)> {
+        let later = self.customers.rests.range((Letter, (debtor, Reference::lowest()))..);
+        later
+            .take_while(move |((_, name), _)| name.0 == debtor)
+            .filter(|it| it.1.owed > Atoms::ZERO)
+    }
+
     /// Takes what a debtor owes of reversed deposits, from the account beside it.
     pub(crate) fn collect_reversed(&mut self, pair @ [debtor, payer]: [AccountId; 2]) {
-        let later = self.customers.rests.range((Letter, (debtor, Reference::lowest()))..);
-        let own = later
-            .take_while(|((_, name), _)| name.0 == debtor)
-            .filter(|it| it.1.owed > Atoms::ZERO);
+        let own = self.rests_of(debtor);
         for (key, RestRow { owed: due, by }) in
             Vec::from_iter(own.map(|(key, row)| (key.clone(), *row)))
         {

@@ -32,6 +32,7 @@
 //! | `0x14` | `o`, account, `0xffff` | What it owes the venue |
 //! | `0x14` | `p`, account, market or `0xffff` | [`crate::state::Guard`] |
 //! | `0x14` | `q`, account, `0xffff` | version, the work that a customer's triggers have used during a backlog |
+//! | `0x14` | `s`, account, `0xffff` | version, [`crate::state::Arrears`] |
 //! | `0x14` | `t`, account, `0xffff` | version, [`FeeTier`], unless it is 0 |
 //! | `0x14` | `u`, account, `0xffff` | version, [`crate::state::Outflow`] |
 //! | `0x14` | `v`, account 0, `0xffff` | version, [`crate::state::Reckoning`] |

@@ -232,9 +232,9 @@ impl Engine {
     }
 
     pub(super) fn return_withheld(&mut self, out: &mut Output) {
-        if !self.unshared.is_empty() && self.shortfall() == Atoms::ZERO {
-            let debtors = Vec::from_iter(self.unshared.keys().copied());
-            debtors.into_iter().for_each(|it| self.unshared.set(it, None));
+        if !self.arrears.is_empty() && self.shortfall() == Atoms::ZERO {
+            let debtors = Vec::from_iter(self.arrears.keys().copied());
+            debtors.into_iter().for_each(|it| self.arrears.set(it, None));
         }
         if !self.is_reckoning() {
             self.set_reckoning(None);

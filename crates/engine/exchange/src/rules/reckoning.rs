@@ -172,15 +172,11 @@ impl Engine {
         late.map(|it| it.0.0).into_iter().chain(left.map(|it| it.0.0)).min()
     }
 
-    /// What a customer has in its accounts, or may yet get back. It may have to fetch what it owes.
-    pub(super) fn not_lost(&self, customer: AccountId) -> Atoms {
+    /// What a customer has in its accounts, or may yet get back.
+    pub(super) fn at_hand(&self, customer: AccountId) -> Atoms {
         let accounts = self.controls.family_of(customer).filter_map(|it| self.account(it).ok());
         let held = accounts.map(|it| it.total_collateral().max(it.total_equity()).max(Atoms::ZERO));
-        // Each of its accounts stands surety for the others.
-        let owed = self.controls.family_of(customer).map(|it| self.owed(it)).max();
-        let owed = owed.filter(|_| self.rules.reckons_every_flow()).unwrap_or_default();
-        let to_fetch = (owed - self.unshared(customer)).max(Atoms::ZERO);
-        held.sum::<Atoms>() + self.outflow(customer).away + to_fetch
+        held.sum::<Atoms>() + self.outflow(customer).away
     }
 
     /// A credit for money that is gone could never be used, and would raise everybody else's rate for good.
@@ -189,7 +185,8 @@ impl Engine {
         if late.amount == Atoms::ZERO {
             return;
         }
-        let left = self.not_lost(customer);
+        // It may have to fetch what it owes.
+        let left = self.at_hand(customer) + self.arrears(customer).struck;
         if left < late.amount {
             let credit = math::pro_rata(late.credit, left, late.amount);
             self.add_late_money(customer, left - late.amount, credit - late.credit);

@@ -3,9 +3,10 @@
 //! While the venue is in debt, the result is as if the deposit had never come. Money that was never there leaves no
 //! share. But what the customer has withdrawn in its place is real money, which leaves its share when it is collected.
 
+use crate::export::Versioned;
 use crate::limits::AMOUNT_MAX;
 use crate::math::pro_rata_down;
-use crate::state::{ALL_MARKETS, DebtRate, Pool};
+use crate::state::{ALL_MARKETS, Arrears, DebtRate, Pool};
 use crate::{Engine, Output};
 use kestrel_types::*;
 
@@ -19,20 +20,23 @@ struct Found {
 }
 
 impl Engine {
-    pub(super) fn unshared(&self, customer: AccountId) -> Atoms {
-        self.unshared.get(&(customer, ALL_MARKETS)).copied().unwrap_or_default()
+    pub(super) fn arrears(&self, customer: AccountId) -> Arrears {
+        self.arrears.get(&(customer, ALL_MARKETS)).map(|it| it.0).unwrap_or_default()
     }
 
-    fn add_unshared(&mut self, customer: AccountId, amount: Atoms) {
-        let sum = self.unshared(customer) + amount;
-        self.unshared.set((customer, ALL_MARKETS), (sum > Atoms::ZERO).then_some(sum));
+    fn add_arrears(&mut self, customer: AccountId, [struck, unshared]: [Atoms; 2]) {
+        let old = self.arrears(customer);
+        let new = Arrears { struck: old.struck + struck, unshared: old.unshared + unshared };
+        if new != old {
+            self.arrears.set((customer, ALL_MARKETS), Versioned::stored(new));
+        }
     }
 
     /// Has an account owe a withdrawal that an abandoned block has made.
     pub fn owe_withdrawal(&mut self, account: AccountId, amount: Atoms) {
         self.add_owed(account, amount);
         if self.rules.reckons_every_flow() && self.debt_rate().is_some() {
-            self.add_unshared(self.controls.head_of(account), amount);
+            self.add_arrears(self.controls.head_of(account), [Atoms::ZERO, amount]);
         }
     }
 
@@ -55,14 +59,15 @@ impl Engine {
         let (customer, rate) = (self.controls.head_of(account), self.rate_or_zero());
         // A fall in the rate may have cut its credit already.
         let spared = DebtRate { debt: credit.min(rate.of(amount)), base: amount };
-        let kept = self.late_money(customer).amount;
+        let of_others = self.arrears(customer).struck;
+        let kept = (self.late_money(customer).amount - of_others).clamp(Atoms::ZERO, amount);
         self.reckon_anew();
         let Found { there, withdrawn, share } = match credit > Atoms::ZERO {
-            true => self.undo_late_deposit(customer, spared, rate),
+            true => self.undo_late_deposit(customer, kept, [spared, rate]),
             false => self.find_early_deposit(customer, amount),
         };
         self.change_outflow(customer, |it| it.withdrawn -= withdrawn);
-        self.add_unshared(customer, withdrawn);
+        self.add_arrears(customer, [amount - withdrawn, withdrawn]);
         // What comes back of a share has no credit that could go with it.
         let more_debt = share + spared.of((there - kept).max(Atoms::ZERO));
         self.spare_late_money([spared, rate], [more_debt, there]);
@@ -81,16 +86,18 @@ impl Engine {
         self.debt_rate().unwrap_or_default().bounded()
     }
 
-    /// Takes it and its credit, which `spared` has, from the late money. Any other counts as withdrawn first.
+    /// Takes what is still `there` of it from the late money, and then what has been withdrawn. Other late money counts
+    /// as withdrawn first.
     fn undo_late_deposit(
         &mut self,
         customer: AccountId,
-        spared: DebtRate,
-        rate: DebtRate,
+        there: Atoms,
+        [spared, rate]: [DebtRate; 2],
     ) -> Found {
-        let (kept, outflow) = (self.late_money(customer), self.outflow(customer));
-        let (amount, there) = (spared.base, spared.base.min(kept.amount));
-        let credit = if there == kept.amount { kept.credit } else { spared.debt.min(kept.credit) };
+        let (kept, outflow, amount) =
+            (self.late_money(customer), self.outflow(customer), spared.base);
+        let credit =
+            if there == kept.amount { kept.credit } else { spared.of(there).min(kept.credit) };
         self.add_late_money(customer, -there, -credit);
         let used = (amount - there).min(outflow.late.amount);
         if used > Atoms::ZERO {
@@ -108,7 +115,7 @@ impl Engine {
     /// What the customer has counts as this deposit's first.
     fn find_early_deposit(&self, customer: AccountId, amount: Atoms) -> Found {
         let (outflow, withheld) = (self.outflow(customer), self.withheld(Some(customer)));
-        let older = self.not_lost(customer) - self.late_money(customer).amount;
+        let older = self.at_hand(customer) - self.late_money(customer).amount;
         let there = older.clamp(Atoms::ZERO, amount);
         let left = (outflow.withdrawn - outflow.late.amount).max(Atoms::ZERO) + withheld;
         let gone = (amount - there).min(left);
@@ -150,7 +157,8 @@ impl Engine {
         out: &mut Output,
     ) -> Atoms {
         let customer = self.controls.head_of(accounts[0]);
-        let (unshared, mut left) = (self.unshared(customer).min(most), most);
+        let Arrears { struck, unshared } = self.arrears(customer);
+        let (unshared, mut left) = (unshared.min(most - struck.min(most)), most);
         for (pool, amount) in self.withdrawable_parts(accounts, most - unshared) {
             self.use_late_money(self.owner(pool), amount);
             self.take_from(pool, amount);
@@ -158,6 +166,7 @@ impl Engine {
             out.transfer(self.owner(pool), -amount, reason);
             left -= amount;
         }
+        self.add_arrears(customer, [-struck.min(most - left), Atoms::ZERO]);
         if left > unshared || left == Atoms::ZERO {
             return most - left;
         }
@@ -169,7 +178,7 @@ impl Engine {
                 self.add_collateral(Pool::Cross(payer), share);
                 out.transfer(payer, -amount, reason);
                 self.let_leave([customer, payer], [amount, share], out);
-                self.add_unshared(customer, -amount);
+                self.add_arrears(customer, [Atoms::ZERO, -amount]);
                 left -= amount;
             }
         }

@@ -85,7 +85,7 @@ pub use prospects::{Placing, Prospects};
 pub use protections::{ALL_MARKETS, Guard};
 pub use removals::{Batch, Removals};
 pub use shard::{AccountShard, Reads, Shard, ShardMut};
-pub use shares::{DebtRate, Outflow, Reckoning};
+pub use shares::{Arrears, DebtRate, Outflow, Reckoning};
 pub use stake::{Position, Reach, Stake, Standing};
 pub use stake_list::StakeList;
 pub use stakes::Stakes;
@@ -214,8 +214,8 @@ pub struct Engine {
     pub(crate) late_money: VenueTable<LateMoney>,
     /// By customer, from rules 7 on.
     pub(crate) outflows: VenueTable<crate::export::Versioned<Outflow>>,
-    /// How much of what each customer owes was withdrawn during the venue's debt, and has yet to leave its share.
-    pub(crate) unshared: VenueTable<Atoms>,
+    /// By customer, from rules 8 on.
+    pub(crate) arrears: VenueTable<crate::export::Versioned<Arrears>>,
     /// Its one row is under account 0.
     pub(crate) reckoning: VenueTable<crate::export::Versioned<Reckoning>>,
     /// Until when, by programs' time, a stake's orders count in no funding sample.
@@ -298,7 +298,7 @@ impl Engine {
             withheld: Table::new(Some(b'w')),
             late_money: Table::new(Some(b'n')),
             outflows: Table::new(Some(b'u')),
-            unshared: Table::new(Some(b's')),
+            arrears: Table::new(Some(b's')),
             reckoning: Table::new(Some(b'v')),
             discredited: Table::new(Some(b'd')),
             firing_work: Table::new(Some(b'q')),

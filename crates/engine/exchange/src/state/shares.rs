@@ -43,6 +43,15 @@ pub struct Outflow {
     pub away: Atoms,
 }
 
+/// What the venue has yet to take back from a customer, of what has been reversed or withdrawn during its debt.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrears {
+    /// Money that was never there. It is taken first, and counts as late money until then.
+    pub struck: Atoms,
+    /// What stands for a withdrawal, and has yet to leave its share.
+    pub unshared: Atoms,
+}
+
 /// The search for the exact rate, in rounds through the customers who have late money or have withdrawn.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reckoning {

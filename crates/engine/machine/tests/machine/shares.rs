@@ -113,6 +113,21 @@ impl Books {
         }
     }
 
+    /// Ties so much of an account's money up as margin, or frees all of it.
+    fn tie_up(&mut self, market: MarketId, [maker, account]: [AccountId; 2], amount: Option<i128>) {
+        let side = if amount.is_some() { Side::Buy } else { Side::Sell };
+        let lots = amount.unwrap_or(20 * FUNDS.0) as u64 / 100_000 + 1;
+        self.try_to(account, Op::SetLeverage { market, leverage: 1, mode: MarginMode::Cross });
+        for (sender, op) in
+            [(maker, limit(1, side.opposite(), MARK, lots)), (account, immediate(side, MARK, lots))]
+        {
+            let Op::Place { order, .. } = op else { unreachable!() };
+            let reduce_only = sender == account && amount.is_none();
+            self.try_to(sender, Op::place(Order { market, reduce_only, ..order }));
+        }
+        self.try_to(maker, Op::CancelAll { market: None });
+    }
+
     /// Gives its reference, unless it is refused.
     fn run(&mut self, sender: AccountId, funds: Funds) -> Option<Reference> {
         self.references += 1;
@@ -352,11 +367,12 @@ fn over_any_flows_equal_customers_get_equal_sums_and_newcomers_bear_no_older_deb
         // Alice has paid for the program.
         let mut due = Vec::from_iter((2..=SAVERS).map(|it| (AccountId(it), FUNDS.0)));
         due.extend((0..3).map(|_| (books.open(0), 0)));
+        let (market, maker) = (books.list(Ppm(0)), books.open(5 * FUNDS.0));
         let (mut bouncing, mut closed) = (Vec::new(), BTreeSet::new());
         for _ in 0..60 {
             let account = due.choose(random).unwrap().0;
             let amount = random.random_range(1..FUNDS.0) >> random.random_range(0..4);
-            match random.random_range(0..13) {
+            match random.random_range(0..16) {
                 0 => books.deposit(account, amount),
                 1 => bouncing.extend(books.credit(account, amount)),
                 2 => bouncing.pop().into_iter().for_each(|it| books.reverse(it)),
@@ -388,6 +404,14 @@ fn over_any_flows_equal_customers_get_equal_sums_and_newcomers_bear_no_older_deb
                         .venue
                         .accepts(VENUE, admin(Admin::FundInsurance(Atoms(amount / 100 + 1))));
                 }
+                12 => books.tie_up(
+                    market,
+                    [maker, account],
+                    random.random_ratio(2, 3).then_some(amount),
+                ),
+                13 => bouncing.extend(
+                    [amount / 2 + 1; 2].map(|it| books.credit(account, it)).into_iter().flatten(),
+                ),
                 _ => books.venue.pass(random.random_range(1..12)),
             }
         }
@@ -398,6 +422,7 @@ fn over_any_flows_equal_customers_get_equal_sums_and_newcomers_bear_no_older_deb
                 admin(Admin::SetAccountStatus { account, status: AccountStatus::Active }),
             );
             books.try_to(account, Op::ReserveMemory { deployer: account, bytes: 0 });
+            books.tie_up(market, [maker, account], None);
         }
         books.venue.pass(20);
         due.iter_mut().for_each(|it| it.1 = it.1 * held.min(claims) / claims);

@@ -183,6 +183,7 @@ impl Exchange {
         }
         self.fund.reckoning = None;
         self.fund.unshared.clear();
+        self.fund.struck.clear();
         for _ in 0..self.budget(RETURNS_MAX) {
             if let Some((&who, &amount)) = self.fund.withheld.first_key_value() {
                 self.withhold([who; 2], -amount);

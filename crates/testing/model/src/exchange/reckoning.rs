@@ -107,19 +107,17 @@ impl Exchange {
         self.fund.reckoning = Some(if has_ended { self.after(round) } else { round });
     }
 
-    pub(super) fn not_lost(&self, who: AccountId) -> i128 {
+    pub(super) fn at_hand(&self, who: AccountId) -> i128 {
         let accounts =
             self.with_sub_accounts(who).into_iter().filter_map(|it| self.account_info(it));
         let held: i128 =
             accounts.map(|it| it.total_collateral().max(it.total_equity()).0.max(0)).sum();
-        let owed =
-            self.with_sub_accounts(who).into_iter().map(|it| self.withdrawals.owed_by(it)).max();
-        let to_fetch = owed.unwrap_or(0) - self.fund.unshared.get(&who).unwrap_or(&0);
-        held + self.fund.away.get(&who).unwrap_or(&0) + to_fetch.max(0)
+        held + self.fund.away.get(&who).unwrap_or(&0)
     }
 
     fn cut_late_money(&mut self, who: AccountId) {
-        let (late, money) = (self.late_of(who), self.not_lost(who));
+        let (late, money) =
+            (self.late_of(who), self.at_hand(who) + self.fund.struck.get(&who).unwrap_or(&0));
         if money < late.money {
             self.fund
                 .late

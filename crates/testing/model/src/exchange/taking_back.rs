@@ -73,19 +73,22 @@ impl Exchange {
         let (who, kept, rate) = (self.head_of(account), self.late_of(account), capped(self.rate()));
         let (withdrawn, mut used) = self.fund.withdrawn.get(&who).copied().unwrap_or_default();
         let (spared, withheld) = ((credit.min(at(rate, amount)), amount), self.withheld(Some(who)));
+        let of_others = self.fund.struck.get(&who).unwrap_or(&0);
+        let own = (kept.money - of_others).clamp(0, amount);
         let (there, undone, share) = if credit > 0 {
-            let left = Late { money: kept.money - amount, credit: (kept.credit - spared.0).max(0) };
+            let left =
+                Late { money: kept.money - own, credit: (kept.credit - at(spared, own)).max(0) };
             self.fund.late.remove(&who);
             self.fund.late.extend((left.money > 0).then_some((who, left)));
-            let money = (-left.money).clamp(0, used.money);
+            let money = (amount - own).min(used.money);
             used.credit -= part_of(used.credit, money, used.money);
             used.money -= money;
             let undone = money.min(withdrawn);
             let share = (at(rate, undone) - at(spared, undone)).clamp(0, withheld);
-            ((amount.min(kept.money) + share).min(amount - undone), undone, share)
+            ((own + share).min(amount - undone), undone, share)
         } else {
             let left = (withdrawn - used.money).max(0) + withheld;
-            let there = (self.not_lost(who) - kept.money).clamp(0, amount);
+            let there = (self.at_hand(who) - kept.money).clamp(0, amount);
             let gone = left.min(amount - there);
             let share = part_of(withheld, gone, left);
             (there + share, gone - share, share)
@@ -93,7 +96,8 @@ impl Exchange {
         self.fund.withdrawn.insert(who, (withdrawn - undone, used));
         self.fund.withdrawn.retain(|_, it| (it.0, it.1.money, it.1.credit) != (0, 0, 0));
         *self.fund.unshared.entry(who).or_default() += undone;
-        self.raise_credits([spared, rate], share + at(spared, (there - kept.money).max(0)), there);
+        *self.fund.struck.entry(who).or_default() += amount - undone;
+        self.raise_credits([spared, rate], share + at(spared, (there - own).max(0)), there);
         self.withhold([who; 2], -share);
         self.net_deposits -= there;
         let rest = amount - undone - there;
@@ -127,11 +131,14 @@ impl Exchange {
         reason: TransferReason,
     ) -> i128 {
         let customer = self.head_of(accounts[0]);
-        let unshared = most.min(self.fund.unshared.get(&customer).copied().unwrap_or(0));
+        let [struck, unshared] = [&self.fund.struck, &self.fund.unshared]
+            .map(|it| it.get(&customer).copied().unwrap_or(0));
+        let unshared = unshared.min((most - struck).max(0));
         let mut taken = self.gather(accounts, most - unshared, |this, who, it| {
             this.use_late_money(who, it);
             this.bring_in(who, -it, reason)
         });
+        self.fund.struck.entry(customer).and_modify(|it| *it -= taken.min(struck));
         if taken < most - unshared {
             return taken;
         }

@@ -27,6 +27,8 @@ pub struct Fund {
     pub away: BTreeMap<AccountId, i128>,
     /// How much of what it owes was withdrawn during the debt, and has yet to leave its share.
     pub unshared: BTreeMap<AccountId, i128>,
+    /// How much of it was never there, and counts as late money until it is taken.
+    pub struck: BTreeMap<AccountId, i128>,
     /// The credit that each deposit has earned during the debt. None once it has been struck from the reckoning.
     pub credits: BTreeMap<Reference, Option<i128>>,
     pub reckoning: Option<reckoning::Reckoning>,
