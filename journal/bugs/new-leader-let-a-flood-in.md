@@ -15,10 +15,11 @@ Gateways give a new leader four windows for 5 s, unless the last one was overloa
 ## Fix
 
 A gateway that was refusing when it last heard the old leader gives no extra room. With that change, none of four changes of leader on the same machines let the flood in.
+A gateway that has itself been paused gets the same room for its backlog, and now on the same condition.
 
 ## Test
 
-`a_leader_that_makes_way_under_overload_does_not_widen_the_window`, now also with short lags.
+`a_leader_that_makes_way_under_overload_does_not_widen_the_window`, now also with short lags, and `a_gateway_that_pauses_under_overload_does_not_widen_the_window`.
 
 ## Cost
 

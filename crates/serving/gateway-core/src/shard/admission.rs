@@ -121,7 +121,11 @@ impl Admission {
 
     /// Notes that there has been a leader until now. Its lag tells nothing, since refusing keeps that short.
     pub fn was_led(&mut self, now: Duration) {
-        self.was_overloaded = self.is_refusing(now) || now < self.flood_end;
+        self.was_overloaded = self.is_overloaded(now);
+    }
+
+    fn is_overloaded(&self, now: Duration) -> bool {
+        self.is_refusing(now) || now < self.flood_end
     }
 
     /// Takes the lag that the leader reports from now on.
@@ -167,9 +171,10 @@ impl Admission {
         self.floor(settings).max(self.best_second).max(3 * self.best_fifth)
     }
 
-    /// When its last pause ended.
+    /// When its last pause ended, unless that began under overload.
     fn woke_at(&self, now: Duration) -> Option<Duration> {
-        if self.ticked_at.is_some_and(|at| now > at + PAUSE_MIN) { Some(now) } else { self.woke_at }
+        let paused_at = self.ticked_at.filter(|at| now > *at + PAUSE_MIN);
+        paused_at.map_or(self.woke_at, |at| (!self.is_overloaded(at)).then_some(now))
     }
 
     pub fn tick(&mut self, settings: &Settings, now: Duration) {

@@ -172,3 +172,14 @@ fn one_sessions_request_on_many_connections_reaches_the_log_twice() {
     assert_eq!(rig.venue.logged, 2);
     assert!(users.iter().all(|it| matches!(rig.users[*it].fates()[&1], Fate::Acknowledged(..))));
 }
+
+#[test]
+fn a_gateway_that_pauses_under_overload_does_not_widen_the_window() {
+    let (mut rig, user) = stuck();
+    for _ in 0..2 {
+        (0..100).for_each(|_| _ = rig.users[user].session.submit(&vec![order(); 100], None, ()));
+        rig.run_ms(100);
+        assert_eq!(rig.venue.queue.len(), 1 + 20);
+        rig.now += std::time::Duration::from_millis(800);
+    }
+}
