@@ -17,6 +17,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 /// How many boundaries' hashes and costs are remembered.
 pub(crate) const BOUNDARIES_KEPT: usize = 128;
 
+/// Matching pauses while the stages behind it have more blocks than this to hash, save, publish or archive.
+pub(crate) const BACKLOG_BLOCKS_MAX: u64 = 80;
+
 /// One stage's facts.
 #[derive(Default)]
 pub(crate) struct Posted<T> {
@@ -92,6 +95,13 @@ impl Sections {
     /// Whether it has caught up since it last skipped blocks.
     pub fn is_level(&self) -> bool {
         self.judging.get().level_after == Some(self.saving.get().skips)
+    }
+
+    /// By how many blocks the stages behind matching trail one. A boundary counts whole.
+    pub fn backlog(&self, head: BlockNumber) -> u64 {
+        let unsaved = (head.0 / BLOCKS_PER_BOUNDARY).saturating_sub(self.saving.get().saved.0);
+        let unarchived = head.0.saturating_sub(self.archiving.get().end.number.0);
+        unarchived.max(unsaved * BLOCKS_PER_BOUNDARY)
     }
 
     /// The most that each thing may take which is kept only for peers that lag, or for the backup.

@@ -2,6 +2,7 @@
 
 mod addendum;
 mod admission;
+mod brake;
 mod changing;
 #[cfg(test)]
 mod command_tests;
@@ -72,6 +73,7 @@ pub(crate) enum ToOrderer {
     /// The same, by way of this peer.
     Relayed(NodeId, LinkId, Distances),
     Tries(NodeId, Tries),
+    Backlog(NodeId, u64),
     Fitness(NodeId, Fitness),
     Work(NodeId, Work),
     Mandate(NodeId, Mandate),
@@ -184,6 +186,8 @@ impl Orderer {
     fn admit(&mut self, now: Now) {
         let status = self.consensus.status(now);
         self.admission.lead((status.leader == Some(self.id)).then_some(status.term));
+        let voters = &self.consensus.committed_position().membership.voters;
+        self.admission.brake.tick(now.elapsed, voters);
         let committed = self.consensus.committed_position().cursor;
         let holds = self.head_start.holds(now.elapsed, status.leads, committed.block);
         self.admission.hold(now.elapsed, holds, committed.rules, || {
@@ -407,6 +411,9 @@ impl Logic for Orderer {
                 {
                     tenure.placement.hear_gateway(now.elapsed, (from, link), distances);
                 }
+            }
+            ToOrderer::Backlog(from, blocks) => {
+                self.admission.brake.hear(now.elapsed, from, blocks)
             }
             ToOrderer::Tries(from, tries) => {
                 if self.consensus.committed_position().membership.voters.contains(&from) {

@@ -37,7 +37,7 @@ impl LinkMessage for PeerMessage {
         let first_link = match &self.0 {
             Body::Consensus(message) => message.first_link(),
             Body::Work(_) | Body::Planned(..) => LinkVersion(7),
-            Body::Distances(..) | Body::Tries(_) => LinkVersion(8),
+            Body::Distances(..) | Body::Tries(_) | Body::Backlog(_) => LinkVersion(8),
             _ => version,
         };
         if version >= first_link {
@@ -109,6 +109,8 @@ pub(crate) enum Body {
     Distances(u64, node_wire::Distances),
     /// From a leader to its successor, from the same version on.
     Tries(crate::orderer::Tries),
+    /// To the leader, likewise: by how many blocks the sender's other stages trail its matching.
+    Backlog(u64),
 }
 
 /// What a replica regularly tells the others about itself.

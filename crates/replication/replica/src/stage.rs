@@ -36,6 +36,8 @@ pub trait World {
     fn to_all_links(&mut self, message: FromReplica);
     /// Says whether forwards should be left waiting on their links.
     fn hold_forwards(&mut self, _hold: bool) {}
+    /// Says whether the stages behind matching are so far behind that it may come to wait for them.
+    fn set_backlogged(&mut self, _is_backlogged: bool) {}
     /// Says that a fast block's close is committed, so that its orders now wait for work.
     fn close_committed(&mut self, _block: kestrel_types::BlockNumber) {}
     /// Says that a fast block's last piece has been sent.
@@ -262,6 +264,7 @@ impl Input {
             Body::Note(note) => ToMonitor::Note(from, note).into(),
             Body::Stranded => ToOrderer::Stranded(from).into(),
             Body::Distances(link, it) => ToOrderer::Relayed(from, LinkId(link), it).into(),
+            Body::Backlog(blocks) => ToOrderer::Backlog(from, blocks).into(),
             Body::Tries(tries) => ToOrderer::Tries(from, tries).into(),
             Body::Fitness(fitness) => ToOrderer::Fitness(from, fitness).into(),
             Body::Work(work) => ToOrderer::Work(from, work).into(),

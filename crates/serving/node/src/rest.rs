@@ -59,6 +59,8 @@ pub(crate) enum Rester {
 /// Times are in microseconds. A race between its writers can only change one rest's length.
 #[derive(Default)]
 pub(crate) struct Rest {
+    /// While matching may come to wait for background threads, none rests or gives way but the planners.
+    pub is_backlogged: AtomicBool,
     block: AtomicU64,
     published: AtomicU64,
     ends_at: AtomicU64,
@@ -87,7 +89,8 @@ impl Rest {
     }
 
     fn gives_way(&self, thread: &str, now: Duration) -> bool {
-        self.is_strained(now) && GIVING_WAY.iter().any(|it| thread.starts_with(it))
+        let is_awaited = self.is_backlogged.load(Relaxed) && !thread.starts_with("planner");
+        self.is_strained(now) && !is_awaited && GIVING_WAY.iter().any(|it| thread.starts_with(it))
     }
 
     /// A replica that catches up never is, since its background threads then set its pace.
@@ -167,7 +170,9 @@ impl Rest {
     /// How long a resting stage sleeps before it asks again.
     fn nap(&self, rester: Rester, now: Duration) -> Option<Duration> {
         let is_strained = self.is_strained(now);
-        if rester == Rester::HurriedPlanner && !is_strained {
+        if rester == Rester::HurriedPlanner && !is_strained
+            || rester == Rester::Background && self.is_backlogged.load(Relaxed)
+        {
             return None;
         }
         let mut ends_at = self.ends_at.load(Relaxed);
@@ -266,6 +271,19 @@ mod tests {
         let rest = Rest::default();
         assert!(run_blocks(&rest, 20, |_| 40) > 0);
         assert!(!rest.gives_way("archivist", Duration::from_millis(52_000)));
+    }
+
+    #[test]
+    fn nothing_that_matching_may_soon_wait_for_rests_or_gives_way() {
+        let (rest, now) = (Rest::default(), Duration::from_millis(52_001));
+        run_blocks(&rest, 20, |_| 40);
+        rest.close_committed(BlockNumber(520), now);
+        let yielding = [false, true].map(|is_backlogged| {
+            rest.is_backlogged.store(is_backlogged, Relaxed);
+            let threads = ["keeper", "checkpointer", "planner"].map(|it| rest.gives_way(it, now));
+            (threads, rest.nap(Rester::Background, now).is_some())
+        });
+        assert_eq!(yielding, [([true; 3], true), ([false, false, true], false)]);
     }
 
     #[test]

@@ -95,6 +95,10 @@ impl World for &Wiring {
         self.holds_forwards.store(hold, Relaxed);
     }
 
+    fn set_backlogged(&mut self, is_backlogged: bool) {
+        self.rest.is_backlogged.store(is_backlogged, Relaxed);
+    }
+
     fn close_committed(&mut self, block: BlockNumber) {
         self.rest.close_committed(block, elapsed());
     }

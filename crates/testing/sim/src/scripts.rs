@@ -60,6 +60,8 @@ pub enum Script {
     CrowdedHost,
     /// The leader's executor stops, and so does the disk of the first follower.
     StuckLeader,
+    /// The leader's archivist stops, so that its executor pauses eight seconds later.
+    StuckArchive,
     /// Every other boundary's leader is struck at any point of it, and often its successor too.
     BrokenBoundaries,
     /// Every third boundary's leader is lost before its seal, while the other four are level.
@@ -89,6 +91,7 @@ impl Script {
                 | Self::SlowExecutors
                 | Self::CrowdedHost
                 | Self::StuckLeader
+                | Self::StuckArchive
                 | Self::SlowDisks
                 | Self::NarrowLinks
                 | Self::MajorityLostBetweenLeaders
@@ -104,6 +107,7 @@ impl Script {
             Self::NarrowLinks | Self::MajorityLostBetweenLeaders => 12_000,
             Self::HastyCheckpoint | Self::LimpingLeader | Self::SlowExecutors => 9_000,
             Self::Shipped | Self::BrokenBoundaries | Self::DyingLeaders => 15_000,
+            Self::StuckArchive => 15_000,
             _ => 8_000,
         })
     }

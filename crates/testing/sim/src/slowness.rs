@@ -76,6 +76,9 @@ pub(crate) fn plot(script: Script, env: &mut Env) -> Vec<(u64, Fault)> {
             (5_000, Fault::Stall(vec![first], Kind::Executor, ms(5_000))),
             (5_800, Fault::Stall(vec![second], Kind::LogWriter, ms(5_000))),
         ],
+        Script::StuckArchive => {
+            vec![(4_000, Fault::Stall(vec![first], Kind::Archivist, ms(11_000)))]
+        }
         Script::SlowDisks => vec![
             from(4_000, Slowness::Disks(all, ms(env.draw(400..900)))),
             (env.draw(10_000..12_000), Fault::HandOver(Some(second))),

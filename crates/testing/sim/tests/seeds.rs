@@ -288,6 +288,11 @@ fn a_leader_whose_executor_is_stuck_makes_way_although_an_operator_chose_it() {
     assert!(run_script(Script::StuckLeader, 6, MOVED_NEARER) >= 6);
 }
 
+#[test]
+fn a_leader_that_pauses_for_its_archive_makes_way() {
+    assert_eq!(run_script(Script::StuckArchive, 3, MOVED_NEARER), 3);
+}
+
 const STOOD: &str = "path: stands for want of a leader";
 
 #[test]

@@ -29,10 +29,6 @@ use kestrel_types::{node_wire::*, *};
 use queries::Queries;
 use std::{sync::Arc, time::Duration};
 
-/// Execution pauses while more boundaries than this wait to be hashed and saved.
-const UNSAVED_BOUNDARIES_MAX: u64 = 8;
-/// Or while more blocks than this wait to be published and archived.
-const UNARCHIVED_BLOCKS_MAX: u64 = 80;
 /// For so long after a close, a piece that nothing waits behind is in no hurry.
 const CALM: Duration = Duration::from_millis(70);
 /// Unless it has this size. It was then cut for being full, and the rest of a burst is on its way.
@@ -339,8 +335,7 @@ impl Executor {
 
     /// Whether the stages behind this one have all the work that they may hold.
     fn must_pause(&self, head: BlockNumber) -> bool {
-        head.0 / BLOCKS_PER_BOUNDARY > self.board.saving.get().saved.0 + UNSAVED_BOUNDARIES_MAX
-            || head.0 > self.board.archiving.get().end.number.0 + UNARCHIVED_BLOCKS_MAX
+        self.board.backlog(head) > crate::board::BACKLOG_BLOCKS_MAX
     }
 
     fn inject(&mut self, caller: Caller, fault: Fault, world: &mut dyn World) {

@@ -3,7 +3,7 @@
 //! Normally forwards go straight in. But whatever is logged must be executed before the next trial
 //! can begin, and a leader that is far behind its log makes way for another. So once execution is
 //! a block behind, forwards wait here, and enter the log only as fast as they are executed. They also
-//! wait while the links to a majority are full. Their wait is reported as lag, by which gateways refuse the excess.
+//! wait while the links to a majority are full, and for the [brake](super::brake). Their wait is reported as lag, by which gateways refuse the excess.
 //!
 //! Cancels, prices and the operator's actions pass that queue, but never an earlier request of their
 //! own account. They get at most half of the log while others wait.
@@ -11,6 +11,7 @@
 //! In a [head start](super::head_start) all forwards wait, and only cancels pass. A price could set off
 //! a liquidation, so it waits too.
 
+use super::brake::Brake;
 use kestrel_types::{AccountId, KeyId, Op, Purpose, Request, Rules, SessionId, codec::*};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -53,6 +54,7 @@ pub(super) struct Admission {
     waiting_bytes: u64,
     unexecuted_bytes: u64,
     rationing: bool,
+    pub brake: Brake,
     /// In a head start, the sessions that have a request waiting.
     held: Option<BTreeSet<(AccountId, KeyId, SessionId)>>,
     held_at: Duration,
@@ -128,6 +130,7 @@ impl Admission {
     /// Notes that the executor has got through this much more of the log.
     pub fn executed(&mut self, request_bytes: u64) {
         self.unexecuted_bytes = self.unexecuted_bytes.saturating_sub(request_bytes);
+        self.brake.executed(request_bytes);
     }
 
     /// Notes that nothing admitted is left to execute, whatever was counted.
@@ -141,7 +144,7 @@ impl Admission {
     }
 
     pub fn awaits_execution(&self) -> bool {
-        self.rationing && self.unexecuted_bytes >= UNEXECUTED_BYTES_MAX
+        self.rationing && self.unexecuted_bytes >= UNEXECUTED_BYTES_MAX || self.brake.holds()
     }
 
     /// The next forward, if one may enter the log.
@@ -160,6 +163,7 @@ impl Admission {
         self.waiting_bytes -= forward.size();
         if self.leads == Some(forward.term) {
             self.unexecuted_bytes += forward.size();
+            self.brake.admitted(forward.size());
         }
         Some(forward)
     }

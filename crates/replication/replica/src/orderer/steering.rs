@@ -1,6 +1,6 @@
 //! Moves the lead to where it serves clients best, holds it where an operator has put it, and says why.
 
-use super::{Orderer, fitness::*, placement::*, tries::Tries, wait::Flaw};
+use super::{Orderer, brake::ONSET, fitness::*, placement::*, tries::Tries, wait::Flaw};
 use crate::board::{Board, Pen, Placing};
 use crate::{Now, peer::*, stage::World};
 use kestrel_consensus::Status;
@@ -128,6 +128,12 @@ impl Orderer {
         let Steering { gauge, facts, judge_at, .. } = &mut self.steering;
         *judge_at = now + JUDGE_EVERY;
         facts.post(|facts| facts.round_trips = gauge.round_trips(now));
+        let backlog = self.board.backlog(self.board.executed.get().number);
+        world.set_backlogged(backlog > ONSET);
+        self.admission.brake.hear(now, self.id, backlog);
+        if let Some(leader) = status.leader.filter(|it| *it != self.id && backlog > ONSET) {
+            world.to_peer(leader, PeerMessage(Body::Backlog(backlog)));
+        }
         let members = &self.consensus.committed_position().membership;
         match gauge.read(now, members, self.consensus.is_level()).zip(status.leader) {
             Some((own, leader)) if leader == self.id => self.judge(now, own, world),
