@@ -20,7 +20,7 @@ mod wholeness;
 
 pub(crate) use placement::Fitness;
 pub(crate) use screening::Screened;
-pub(crate) use steering::Mandate;
+pub(crate) use steering::{Advice, Mandate};
 pub(crate) use tries::Tries;
 pub(crate) use wait::Work;
 pub(crate) use wholeness::{Debts, Lack};
@@ -70,13 +70,7 @@ pub(crate) enum ToOrderer {
     /// This peer hears a gateway that is [`Plight::Stranded`].
     Stranded(NodeId),
     Distances(LinkId, Distances),
-    /// The same, by way of this peer.
-    Relayed(NodeId, LinkId, Distances),
-    Tries(NodeId, Tries),
-    Backlog(NodeId, u64),
-    Fitness(NodeId, Fitness),
-    Work(NodeId, Work),
-    Mandate(NodeId, Mandate),
+    Advice(NodeId, Advice),
     Written(u64),
     Fetched(NodeId, Vec<LogEntry>),
     /// The executor wants committed entries from this index on, as soon as there are any.
@@ -399,43 +393,9 @@ impl Logic for Orderer {
             }
             ToOrderer::Distances(link, distances) => {
                 self.reached_at = now.elapsed;
-                if let Some(tenure) = &mut self.steering.tenure {
-                    tenure.placement.hear_gateway(now.elapsed, (self.id, link), distances);
-                } else if let Some(leader) = self.consensus.status(now).leader {
-                    world.to_peer(leader, PeerMessage(Body::Distances(link.0, distances)));
-                }
+                self.hear_gateway(now, link, distances, world);
             }
-            ToOrderer::Relayed(from, link, distances) => {
-                if let Some(tenure) = &mut self.steering.tenure
-                    && self.consensus.committed_position().membership.voters.contains(&from)
-                {
-                    tenure.placement.hear_gateway(now.elapsed, (from, link), distances);
-                }
-            }
-            ToOrderer::Backlog(from, blocks) => {
-                self.admission.brake.hear(now.elapsed, from, blocks)
-            }
-            ToOrderer::Tries(from, tries) => {
-                if self.consensus.committed_position().membership.voters.contains(&from) {
-                    self.steering.tries = tries;
-                }
-            }
-            ToOrderer::Fitness(from, fitness) => {
-                if let Some(tenure) = &mut self.steering.tenure {
-                    let fitness = self.steering.fallen.amend(now.elapsed, from, fitness);
-                    tenure.placement.hear_fitness(now.elapsed, from, fitness);
-                }
-            }
-            ToOrderer::Work(from, work) => {
-                if let Some(tenure) = &mut self.steering.tenure {
-                    tenure.placement.hear_work(now.elapsed, from, work);
-                }
-            }
-            ToOrderer::Mandate(from, mandate) => {
-                if self.consensus.committed_position().membership.voters.contains(&from) {
-                    self.steering.mandate = Some(mandate);
-                }
-            }
+            ToOrderer::Advice(from, advice) => self.hear_advice(now.elapsed, from, advice),
             ToOrderer::WrongClock(ahead_ms) => self.timekeeper.error_ms = ahead_ms,
             ToOrderer::SetTime => {
                 self.timekeeper.steady.follow_wall();

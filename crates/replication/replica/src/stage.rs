@@ -258,18 +258,20 @@ impl Input {
 
     /// A message from another replica.
     pub fn from_peer(from: NodeId, message: PeerMessage) -> Self {
+        use crate::orderer::Advice;
+        let advice = |it| ToOrderer::Advice(from, it).into();
         match message.0 {
             Body::Consensus(message) => ToOrderer::Peer(from, message).into(),
             Body::Clock(probe) => ToOrderer::Clock(from, probe).into(),
             Body::Note(note) => ToMonitor::Note(from, note).into(),
             Body::Stranded => ToOrderer::Stranded(from).into(),
-            Body::Distances(link, it) => ToOrderer::Relayed(from, LinkId(link), it).into(),
-            Body::Backlog(blocks) => ToOrderer::Backlog(from, blocks).into(),
-            Body::Tries(tries) => ToOrderer::Tries(from, tries).into(),
-            Body::Fitness(fitness) => ToOrderer::Fitness(from, fitness).into(),
-            Body::Work(work) => ToOrderer::Work(from, work).into(),
+            Body::Distances(link, it) => advice(Advice::Distances(LinkId(link), it)),
+            Body::Backlog(blocks) => advice(Advice::Backlog(blocks)),
+            Body::Tries(tries) => advice(Advice::Tries(tries)),
+            Body::Fitness(fitness) => advice(Advice::Fitness(fitness)),
+            Body::Work(work) => advice(Advice::Work(work)),
             Body::Planned(boundary, calls) => ToExecutor::Planned(from, boundary, calls).into(),
-            Body::Mandate(mandate) => ToOrderer::Mandate(from, mandate).into(),
+            Body::Mandate(mandate) => advice(Advice::Mandate(mandate)),
             Body::Addendum(amends) => ToOrderer::PeersAddendum(amends).into(),
             Body::Retake(late) => ToOrderer::PeersRetake(late).into(),
             Body::Pace(boundary, settle_us) => ToMonitor::Pace(from, boundary, settle_us).into(),

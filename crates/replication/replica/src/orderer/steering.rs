@@ -1,10 +1,12 @@
 //! Moves the lead to where it serves clients best, holds it where an operator has put it, and says why.
 
-use super::{Orderer, brake::ONSET, fitness::*, placement::*, tries::Tries, wait::Flaw};
+use super::{
+    Orderer, brake::ONSET, fitness::*, placement::*, tries::Tries, wait::Flaw, wait::Work,
+};
 use crate::board::{Board, Pen, Placing};
-use crate::{Now, peer::*, stage::World};
+use crate::{Now, peer::*, stage::LinkId, stage::World};
 use kestrel_consensus::Status;
-use kestrel_types::{Millis, NodeId, node_wire::Lead};
+use kestrel_types::{Millis, NodeId, node_wire::Distances, node_wire::Lead};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -23,6 +25,17 @@ pub(crate) struct Mandate {
     hold: Duration,
 }
 
+/// What a peer says that bears on who leads, or on how much is let in.
+pub(crate) enum Advice {
+    /// A gateway's report, with its link to that peer.
+    Distances(LinkId, Distances),
+    Fitness(Fitness),
+    Work(Work),
+    Backlog(u64),
+    Mandate(Mandate),
+    Tries(Tries),
+}
+
 /// One term that this replica leads.
 pub(super) struct Tenure {
     term: u64,
@@ -34,14 +47,14 @@ pub(super) struct Tenure {
 
 pub(super) struct Steering {
     pub gauge: Gauge,
-    pub fallen: FallenLeaders,
+    fallen: FallenLeaders,
     facts: Pen<Placing>,
     judge_at: Duration,
     /// The lag up to which a replica is level.
     level: Duration,
     /// The last that it was given.
-    pub mandate: Option<Mandate>,
-    pub tries: Tries,
+    mandate: Option<Mandate>,
+    tries: Tries,
     pub tenure: Option<Tenure>,
 }
 
@@ -78,6 +91,41 @@ impl Orderer {
         self.consensus.set_round_trip(peer, round_trip);
         self.consensus.peer_answered(now, peer);
         self.steering.facts.post(|facts| facts.round_trips.insert(peer, round_trip));
+    }
+
+    pub(super) fn hear_gateway(
+        &mut self,
+        now: Now,
+        link: LinkId,
+        distances: Distances,
+        world: &mut dyn World,
+    ) {
+        if let Some(tenure) = &mut self.steering.tenure {
+            tenure.placement.hear_gateway(now.elapsed, (self.id, link), distances);
+        } else if let Some(leader) = self.consensus.status(now).leader {
+            world.to_peer(leader, PeerMessage(Body::Distances(link.0, distances)));
+        }
+    }
+
+    /// Only a voter's counts.
+    pub(super) fn hear_advice(&mut self, now: Duration, from: NodeId, advice: Advice) {
+        if !self.consensus.committed_position().membership.voters.contains(&from) {
+            return;
+        }
+        let Steering { fallen, mandate, tries, tenure, .. } = &mut self.steering;
+        match (advice, tenure.as_mut().map(|it| &mut it.placement)) {
+            (Advice::Mandate(it), _) => *mandate = Some(it),
+            (Advice::Tries(it), _) => *tries = it,
+            (Advice::Backlog(blocks), _) => self.admission.brake.hear(now, from, blocks),
+            (_, None) => {}
+            (Advice::Distances(link, it), Some(placement)) => {
+                placement.hear_gateway(now, (from, link), it)
+            }
+            (Advice::Fitness(it), Some(placement)) => {
+                placement.hear_fitness(now, from, fallen.amend(now, from, it))
+            }
+            (Advice::Work(it), Some(placement)) => placement.hear_work(now, from, it),
+        }
     }
 
     /// Tries once to hand over, and says whether that began.
