@@ -6,7 +6,7 @@
 
 **Cause.** Each case was left out. What was kept for resends was counted in bytes, and a family's cursor is long.
 
-**Fix.** The layer now does as the standard and QuickFIX do. It keeps 500 messages.
+**Fix.** The layer now does as the standard and QuickFIX do. It keeps 500 messages. A message's age leaves out its wait in the gateway, or a client that read a mass status for two minutes would be logged out for its own heartbeats.
 
 Two departures stay. `TrdMatchID` and `MinPriceIncrement` are where FIX 5.0 has them, since today's clients read them there. A report of a fired trigger lacks `ExecRestatementReason`. Sending it was tried, but an engine with 0.7.0's dictionary would reject that report. The dictionary has it now, so that a later release can.
 

@@ -45,6 +45,8 @@ pub struct Link {
     asked_from: u64,
     heard_at: Instant,
     sent_at: Instant,
+    /// Since when messages have had to wait for the gateway.
+    pub held_since: Option<Instant>,
     pub pulse: Pulse,
     tested_at: Instant,
     header: Vec<u8>,
@@ -73,6 +75,7 @@ impl Link {
             asked_from: 0,
             heard_at: now.instant,
             sent_at: now.instant,
+            held_since: None,
             pulse: Pulse::new(now.instant),
             tested_at: now.instant,
             header: Vec::new(),
@@ -172,11 +175,10 @@ impl Link {
     /// Tests a silent client, and then gives it up. Says whether a heartbeat is due within `tick`.
     pub fn tick(&mut self, tick: Duration) -> bool {
         let now = self.now.instant;
+        let silence = self.pulse.silence(now).max(now - self.heard_at);
         if self.tested_at > self.heard_at && now - self.heard_at > self.heartbeat * 5 / 2 {
             self.log_out("no heartbeat came");
-        } else if self.pulse.silence(now) > self.heartbeat * 3 / 2
-            && now - self.tested_at >= self.heartbeat
-        {
+        } else if silence > self.heartbeat * 3 / 2 && now - self.tested_at >= self.heartbeat {
             self.tested_at = now;
             self.send(Outgoing::new("1").with(TEST_REQ_ID, Pulse::stamp(now)));
         }
@@ -228,7 +230,11 @@ impl Link {
                 return Err(Fault::CompId.of(tag, "it is not that of the logon"));
             }
         }
-        if message.time(SENDING_TIME)?.0.abs_diff(self.now.wall.0) > LATENCY_MAX.0 {
+        // It may have come at any time since the gateway last kept up with the client.
+        let Now { instant, wall } = self.now;
+        let waited = self.pulse.silence(instant).max(instant - self.held_since.unwrap_or(instant));
+        let earliest = wall.0.saturating_sub(LATENCY_MAX.0 + waited.as_millis() as u64);
+        if !(Millis(earliest)..=wall + LATENCY_MAX).contains(&message.time(SENDING_TIME)?) {
             let why =
                 format!("it must be within {} s of the gateway's time", LATENCY_MAX.0 / 1_000);
             return Err(Fault::SendingTime.of(SENDING_TIME, why));

@@ -4,7 +4,7 @@
 //! all the updates that are waiting there.
 
 use crate::follower::Line;
-use kestrel_types::client_wire::{FromGateway, Goodbye, ReadError, ToGateway};
+use kestrel_types::client_wire::{FromGateway, ReadError, ToGateway};
 use kestrel_types::{BlockHead, BlockId, Orders, Query, QueryError, Reply, frame};
 use std::task::{Context, Poll, ready};
 
@@ -24,7 +24,7 @@ const NAMED_TRIES_MAX: u32 = 3;
 struct Question {
     purpose: Purpose,
     query: Query,
-    tries: u32,
+    failures: u32,
     state: State,
 }
 
@@ -44,15 +44,6 @@ pub struct Answered {
     pub reply: Option<(BlockHead, Reply)>,
 }
 
-/// Why no more questions can be put.
-#[derive(Debug, thiserror::Error)]
-pub enum Trouble {
-    #[error(transparent)]
-    Ended(Goodbye),
-    #[error(transparent)]
-    Refused(ReadError),
-}
-
 #[derive(Default)]
 pub struct Questions {
     all: Vec<Question>,
@@ -63,7 +54,7 @@ pub struct Questions {
 impl Questions {
     pub fn ask(&mut self, purpose: Purpose, query: Query) {
         if !self.is_asking(purpose) {
-            self.all.push(Question { purpose, query, tries: 0, state: State::Due });
+            self.all.push(Question { purpose, query, failures: 0, state: State::Due });
         }
     }
 
@@ -86,8 +77,12 @@ impl Questions {
         &mut self,
         cx: &mut Context,
         open: impl FnOnce() -> Box<dyn Line>,
-    ) -> Poll<Result<Answered, Trouble>> {
-        if self.all.is_empty() {
+    ) -> Poll<Result<Answered, ReadError>> {
+        if let Some(Question { purpose, query, .. }) =
+            self.all.extract_if(.., |it| it.is_hopeless()).next()
+        {
+            return Poll::Ready(Ok(Answered { purpose, query, reply: None }));
+        } else if self.all.iter().all(|it| it.state == State::PutOff) {
             return Poll::Pending;
         }
         let line = self.line.get_or_insert_with(open);
@@ -99,42 +94,51 @@ impl Questions {
                     &mut frames,
                 );
                 line.send(frames);
-                (it.state, it.tries) = (State::UnderWay, it.tries + 1);
+                it.state = State::UnderWay;
             }
-            match ready!(line.poll_next(cx)).map_err(Trouble::Ended)?.1 {
-                FromGateway::Welcome(_) => self.is_welcome = true,
-                FromGateway::Reply { id, result } => {
+            match ready!(line.poll_next(cx)).map(|it| it.1) {
+                Ok(FromGateway::Welcome(_)) => self.is_welcome = true,
+                Ok(FromGateway::Reply { id, result }) => {
                     let Some(at) = self.all.iter().position(|it| it.purpose as u64 == id) else {
                         continue;
                     };
-                    let reply = match *result {
-                        Ok(reply) => Some(reply),
-                        Err(ReadError::Query(QueryError::Busy | QueryError::Unavailable)) => None,
-                        Err(why) => return Poll::Ready(Err(Trouble::Refused(why))),
-                    };
-                    if reply.is_some() || !self.all[at].put_off() {
-                        let Question { purpose, query, .. } = self.all.remove(at);
-                        return Poll::Ready(Ok(Answered { purpose, query, reply }));
+                    if let Err(ReadError::Query(QueryError::Busy | QueryError::Unavailable)) =
+                        *result
+                    {
+                        self.all[at].put_off();
+                        continue;
                     }
+                    let Question { purpose, query, .. } = self.all.remove(at);
+                    return Poll::Ready(result.map(|it| Answered {
+                        purpose,
+                        query,
+                        reply: Some(it),
+                    }));
                 }
-                _ => {}
+                Ok(_) => {}
+                // None can be opened in an outage. If the session must end, the stream's line says so too.
+                Err(_) => {
+                    (self.line, self.is_welcome) = (None, false);
+                    self.all.iter_mut().for_each(Question::put_off);
+                    return Poll::Pending;
+                }
             }
         }
     }
 }
 
 impl Question {
-    /// Says whether it is to be put again. It then asks for less, in case that was more than an archive can do in time.
-    fn put_off(&mut self) -> bool {
-        self.state = State::PutOff;
-        if self.purpose == Purpose::Named && self.tries >= NAMED_TRIES_MAX {
-            return false;
-        }
+    fn is_hopeless(&self) -> bool {
+        self.purpose == Purpose::Named && self.failures >= NAMED_TRIES_MAX
+    }
+
+    /// It then asks for less, in case that was more than an archive can do in time.
+    fn put_off(&mut self) {
+        (self.state, self.failures) = (State::PutOff, self.failures + 1);
         if let (Purpose::Stories, Query::Stories { orders: Orders::AsOf(ids), .. }) =
             (self.purpose, &mut self.query)
         {
             ids.truncate(ids.len().div_ceil(4));
         }
-        true
     }
 }

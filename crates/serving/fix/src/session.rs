@@ -207,6 +207,7 @@ impl Session {
 
     /// Call it when all input has been acted on.
     fn note_drained(&mut self) {
+        self.link.held_since = None;
         self.at_desk(|desk, _| desk.forget_searches());
         if self.has_hung_up {
             // The gateway would give up the requests of a line that has closed.
@@ -432,6 +433,7 @@ impl Session {
         self.are_markets_fresh = false;
         if !self.takes_messages() {
             self.link.excuse();
+            self.link.held_since.get_or_insert(now);
         }
         self.link.spent = self.link.spent.saturating_sub(SPENT_PER_TICK);
         if self.link.tick(self.tick_gap()) {

@@ -296,3 +296,19 @@ fn a_backlog_renews_no_lease_unless_it_answers_a_recent_test() {
         assert_eq!((rig.requests().len(), rig.is_closed()), (usize::from(answers), false));
     }
 }
+
+#[test]
+fn a_message_is_not_too_old_for_the_time_that_it_has_waited_in_the_gateway() {
+    let mut rig = Rig::trading(None);
+    rig.update((OWN, 1), None, (0..5_000).map(|it| placed(&it.to_string())).collect());
+    rig.requests();
+    rig.send("D", &bid("a"));
+    rig.pass(600_000);
+    let link = &mut rig.session.link;
+    link.now.wall = WALL + Millis(600_000);
+    link.pulse.hear(link.now.instant);
+    rig.messages();
+    assert_eq!((rig.requests().len(), rig.is_closed()), (1, false));
+    rig.send("D", &bid("b"));
+    assert_eq!(rig.heard(&REJECT), ["3 52 10", "5 - -"]);
+}

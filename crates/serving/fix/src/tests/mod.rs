@@ -39,6 +39,7 @@ struct Wire {
     said: VecDeque<(BlockHead, FromGateway)>,
     /// What the account's line for queries says.
     replied: VecDeque<FromGateway>,
+    /// For the next line that is read.
     goodbye: Option<Goodbye>,
     last_update: u64,
     is_lease_ended: bool,

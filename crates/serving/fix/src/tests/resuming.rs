@@ -213,3 +213,17 @@ fn known_an_order_whose_fills_the_archive_has_dropped_has_no_mean_price() {
     rig.send("H", "11=a");
     assert_eq!(rig.heard(&[AVG_PX]), ["100"], "its mean price is lost");
 }
+
+#[test]
+fn the_end_of_the_line_for_queries_ends_no_session() {
+    let mut rig = Rig::trading(None);
+    rig.send("H", "11=a");
+    search_for(&mut rig, &["a"]);
+    rig.wire(OWN).lock().goodbye = Some(Goodbye::NoMajority);
+    rig.advance();
+    rig.session.tick();
+    rig.wire(OWN).lock().asked.clear();
+    let question = search_for(&mut rig, &["a"]);
+    rig.tell_stories(question, vec![None], None);
+    assert_eq!(rig.heard(&ANSWER), ["a I 8 5"]);
+}
