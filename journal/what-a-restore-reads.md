@@ -25,7 +25,7 @@ A receipt is the one exception. It shows that a program exists, but does not say
 | Option | Verdict |
 |---|---|
 | Make the kill switch a right, like a status | No. It leaves out a firm's other limits, a ceiling of zero orders and a list of no markets, which stop an account just as well |
-| Make each limit a right with a value | No. There are 19 such numbers, and a set of markets fits no right |
+| Make each limit a right with a value | No. There are 21 such numbers, and a set of markets fits no right |
 | A new entry of the log | No. It needs a message between replicas, and its own offering and retrying |
 | The late replica works out the stricter value, and the state applies it | No. Two late replicas would each overwrite the other's |
 | The late replica's entry has the later values, and the state takes the stricter | Chosen |

@@ -34,6 +34,7 @@ use crate::{Cold, Hosts, batch::is_alike, location::Location, part::Part, table:
 use anyhow::{Context, Result};
 use bucket::Bucket;
 use bytes::Bytes;
+use deadline::Deadline;
 use folder::Folder;
 use kestrel_disk::{Disk, RealDisk};
 use kestrel_types::NodeId;
@@ -59,7 +60,14 @@ pub struct Store {
     pub host: Option<String>,
     /// Whether it is in the place that goes with its replica's data folder, and so is no other venue's.
     pub goes_with_data: bool,
+    /// For small requests that the recorder, a start or a query waits for.
+    haste: Option<Deadline>,
 }
+
+/// A store that takes longer over a small request is taken to be away, until that has ended.
+const HASTE: Duration = Duration::from_secs(5);
+/// A query reads a file in pieces that are smaller.
+const SMALL_BYTES_MAX: u64 = 4 << 20;
 
 #[derive(Clone)]
 enum Home {
@@ -130,6 +138,7 @@ impl Store {
             claimed_for: Hosts::default(),
             host: None,
             goes_with_data: false,
+            haste: None,
         }
     }
 
@@ -146,22 +155,31 @@ impl Store {
         self
     }
 
-    /// The same store, whose requests fail after this long even if it is a folder.
+    /// The same store, for one that a replica must do without while it hangs. Its requests fail after this long even
+    /// if it is a folder, and small ones that others wait for fail sooner.
     pub fn with_deadline(mut self, patience: Duration) -> Self {
         if let Home::Folder(folder) = &mut self.home {
-            folder.deadline = Some(deadline::Deadline::new(patience));
+            folder.deadline = Some(Deadline::new(patience));
         }
-        self
+        Self { haste: Some(Deadline::new(patience.min(HASTE))), ..self }
+    }
+
+    /// Makes a small request that others wait for.
+    pub(crate) fn in_haste<T: Send + 'static>(
+        &self,
+        request: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Some(haste) = &self.haste else { return request(self) };
+        let this = self.clone();
+        haste.run(move || Ok(request(&this)))?
     }
 
     /// Whether its place is known to be this folder, by any path.
     pub fn is_at(&self, other: &Path) -> bool {
-        let (Location::Folder(place), Some(folder)) = (&self.location, self.folder()) else {
-            return false;
-        };
-        let (place, is_named) = (place.clone(), place == other);
-        let resolve = || folder.ask(String::new(), move |_, _| place.canonicalize());
-        is_named || other.canonicalize().is_ok_and(|other| resolve().is_ok_and(|it| it == other))
+        let Location::Folder(place) = self.location.clone() else { return false };
+        place == other
+            || (self.in_haste(move |_| Ok(place.canonicalize()?)))
+                .is_ok_and(|it| other.canonicalize().is_ok_and(|other| it == other))
     }
 
     /// Whether it has a cheaper store behind it.
@@ -270,7 +288,16 @@ impl Store {
     /// Some of a file's bytes, and its size. It may have been moved to the cheaper store.
     pub fn read(&self, name: &str, range: GetRange) -> Result<(Bytes, u64)> {
         match (at_home!(self.read(name, range.clone())), &self.cold) {
-            (Err(error), Some(cold)) if is_loss(&error) => cold.store.read(name, range),
+            (Err(error), Some(cold)) if is_loss(&error) => {
+                let is_small = match &range {
+                    GetRange::Bounded(it) => it.end.saturating_sub(it.start) <= SMALL_BYTES_MAX,
+                    GetRange::Suffix(bytes) => *bytes <= SMALL_BYTES_MAX,
+                    GetRange::Offset(_) => false,
+                };
+                let name = name.to_owned();
+                let read = move |store: &Self| store.read(&name, range);
+                if is_small { cold.store.in_haste(read) } else { read(&cold.store) }
+            }
             (result, _) => result,
         }
     }

@@ -48,9 +48,13 @@ pub fn check_cold_is_there(store: &Store) -> Result<()> {
     Ok(())
 }
 
-/// The same, and also if that does not answer.
+fn check_answers(cold: &Store) -> Result<()> {
+    cold.in_haste(|it| it.has(SHARED).map(drop))
+}
+
+/// The same as [`check_cold_is_there`], and also if that does not answer.
 pub fn check_cold_answers(store: &Store) -> Result<()> {
-    store.cold.iter().try_for_each(|cold| cold.store.has(SHARED).map(drop))?;
+    store.cold.iter().try_for_each(|cold| check_answers(&cold.store))?;
     check_cold_is_there(store)
 }
 
@@ -153,7 +157,7 @@ impl Recorder {
     pub(super) fn do_without_cold(&mut self, error: anyhow::Error) -> Result<bool> {
         let Records { store, catalog, must_list, .. } = &*self.records;
         let counts_on_it = catalog.read().as_ref().is_some_and(|it| !it.lacks_cold);
-        if !counts_on_it || store.cold.as_ref().is_none_or(|it| it.store.has(SHARED).is_ok()) {
+        if !counts_on_it || store.cold.as_ref().is_none_or(|it| check_answers(&it.store).is_ok()) {
             return Err(error);
         }
         must_list.store(true, Relaxed);

@@ -1,11 +1,11 @@
-//! Gives a folder's requests a time limit, as a bucket's have. A network volume whose server is gone ends none.
+//! Gives a store's requests a time limit. A network volume whose server is gone ends none, and a bucket only late.
 
 use parking_lot::Mutex;
 use std::io::{Error, ErrorKind, Result};
 use std::sync::{Arc, mpsc};
 use std::{thread::JoinHandle, time::Duration};
 
-/// That of one volume. Its clones know of the same requests.
+/// That of one store. Its clones know of the same requests.
 #[derive(Clone)]
 pub struct Deadline {
     patience: Duration,
@@ -30,7 +30,7 @@ impl Deadline {
             return Err(silence());
         }
         let (answers, answer) = mpsc::channel();
-        let thread = std::thread::Builder::new().name("volume".into());
+        let thread = std::thread::Builder::new().name("store".into());
         let thread = thread.spawn(move || _ = answers.send(request()))?;
         answer.recv_timeout(self.patience).unwrap_or_else(|_| {
             self.hung.lock().push(thread);

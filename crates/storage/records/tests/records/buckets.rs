@@ -119,6 +119,28 @@ fn records_go_on_after_a_restore_in_a_bucket_that_neither_deletes_in_bulk_nor_co
 }
 
 #[test]
+fn while_the_cheaper_bucket_hangs_only_one_query_waits_for_it_and_only_briefly() {
+    let (bucket, own, venue) =
+        (PlainBucket::start(), tempfile::tempdir().unwrap(), Venue::new(2).run_to(600, 1));
+    let replica = |store| {
+        let cold = Cold { store, after: Millis(200 * BLOCK_MS), is_durable: true };
+        Replica::on(1, store_in(own.path()).with_cold(cold, NodeId(1)), &original())
+            .archiving(&venue.blocks)
+    };
+    run(&mut [&mut replica(bucket.store("live"))], 0..1);
+    let hasty = replica(bucket.store("live").with_deadline(Duration::from_millis(50)));
+    hasty.records.list().unwrap();
+    let _hang = bucket.objects.lock();
+    let query = crate::all_of(1);
+    for _ in 0..1_000 {
+        let why = hasty.records.page(&query, venue.head(), &hasty.archive.reader()).unwrap_err();
+        assert!(format!("{why:#}").ends_with("it does not answer"), "{why:#}");
+    }
+    let recent = RecordsQuery { past: Some(RecordPlace::before(fast(450))), ..query };
+    hasty.records.page(&recent, venue.head(), &hasty.archive.reader()).unwrap();
+}
+
+#[test]
 fn every_upload_has_a_checksum() {
     let bucket = PlainBucket::start();
     bucket.objects.lock().insert(RETAINS.into(), Vec::new());
