@@ -40,7 +40,7 @@ The first writer had its own short version of what the permanent records do for 
 |---|---|
 | Make the trail a second `Recorder` with another schema | No. Most of that is about proving files against peers, copying them, indexing them and holding the archive back, and the trail must do none of those |
 | Mend each bug in the trail's own code | No. That is how the two came apart |
-| Share the parts that are about a store: `hosts::claim`, the check for neighbours, the marker of the history and who may change it, `Watch` and `Scrub` | Chosen. The trail's own test for a changed store, its timer for listing and its fixed start are gone |
+| Share the parts that are about a store: `hosts::claim`, the check for neighbours, the marker of the history and the test of whether it runs, `Watch` and `Scrub` | Chosen. The trail's own test for a changed store, its timer for listing and its fixed start are gone |
 
 The trail still hides abandoned files by its own rule of 15 lines. The records' `tidy` cuts a file at the restore's block, which needs their schema, and names hidden files in a way that 0.7.0's writer would not find again.
 

@@ -478,6 +478,17 @@ pub fn is_foreign(name: &str) -> bool {
     name.rsplit_once('.').is_some_and(|(_, ending)| ending.starts_with(FOREIGN))
 }
 
+/// The name that a file had, if it is one that was [set aside](Store::set_aside).
+pub fn set_aside_from(name: &str) -> Option<String> {
+    unhidden(name, DAMAGED)
+}
+
+/// The reverse of [`hidden`].
+pub fn unhidden(name: &str, ending: &str) -> Option<String> {
+    let (folder, file) = name.split_at(name.rfind('/').map_or(0, |at| at + 1));
+    Some(format!("{folder}{}", file.strip_prefix('_')?.strip_suffix(ending)?.strip_suffix('.')?))
+}
+
 /// `a/_b.ENDING` for `a/b`.
 pub fn hidden(name: &str, ending: &str) -> String {
     let (folder, file) = name.split_at(name.rfind('/').map_or(0, |at| at + 1));

@@ -11,7 +11,7 @@ mod upkeep;
 pub use remains::Remains;
 
 use crate::part::{Part, Span};
-use crate::store::{hidden, is_absence};
+use crate::store::{hidden, is_absence, unhidden};
 use crate::{Store, Watch, hosts, scan::READ_BYTES, tidy};
 use anyhow::{Context, Result, ensure};
 use kestrel_archive::{ArchiveReader, Blocks};
@@ -95,8 +95,12 @@ impl Trail {
 
     /// Makes one file, removes one, or else checks some. Gives whether there may be more to do at once.
     pub fn advance(&mut self, source: &TrailSource, now: Duration) -> Result<bool> {
+        // The store follows a restore, and not an old replica that has come back.
+        if self.stored.is_none() && !source.runs {
+            return Ok(false);
+        }
         self.watch.clone().during(Some(now), || {
-            let mut stored = self.stored.take().map_or_else(|| self.survey(source), Ok)?;
+            let mut stored = self.stored.take().map_or_else(|| self.survey(), Ok)?;
             let has_worked = match self.next_part(&source.confirmed, &stored) {
                 Some(_) if !self.is_still_own()? => return Ok(true),
                 Some(part) => self.write(part, &mut stored).map(|()| true)?,
@@ -135,23 +139,21 @@ impl Trail {
         Ok(is_own)
     }
 
-    /// Leaves in sight exactly those files of earlier histories that this one would make, and gives all
-    /// the blocks in sight. A restore can hide a file, and a second one to a later block can want it back.
+    /// Leaves in sight exactly those files that this history would make, and gives their blocks. A restore can hide
+    /// a file, and a second one can want it back, as can the old history if the restore is given up.
     fn sort_files(&self, names: &[String]) -> Result<Blocks> {
         let (store, mut stored) = (&self.config.store, Blocks::new());
         for name in names {
             let Some(part) = part_in(name) else { continue };
             let is_hidden = name.ends_with(ABANDONED);
             let is_wanted = part == self.part_at(part.first);
-            let is_earlier = part.history < self.lineage.history();
-            let moves = is_earlier && is_hidden == is_wanted;
-            if moves {
+            if is_hidden == is_wanted {
                 let (shown, away) = (name_of(part), hidden_name_of(part));
                 let (from, to) = if is_hidden { (away, shown) } else { (shown, away) };
                 store.rename(&from, &to)?;
                 self.watch.renew();
             }
-            if is_wanted && (moves || !is_hidden) {
+            if is_wanted {
                 stored.insert(part.blocks());
             }
         }
@@ -159,7 +161,7 @@ impl Trail {
     }
 
     /// Claims the store, has it show this history, and lists it.
-    fn survey(&mut self, source: &TrailSource) -> Result<Blocks> {
+    fn survey(&mut self) -> Result<Blocks> {
         let (store, lineage) = (&self.config.store, &self.lineage);
         let names = names_in(store, &self.watch)?;
         let noted = self.disk.read(START_FILE)?.and_then(|json| self.start_in(&json));
@@ -171,7 +173,6 @@ impl Trail {
         );
         store.check_is_alone()?;
         hosts::claim(store, &store.hosts, lineage)?;
-        tidy::check_may_show(store, lineage, source.runs)?;
         let stored = self.sort_files(&names)?;
         if tidy::shown(store)?.as_ref() != Some(lineage) {
             tidy::show(store, lineage)?;
@@ -302,8 +303,7 @@ fn names_in(store: &Store, watch: &Watch) -> Result<Vec<String>> {
 
 /// That of a file, in sight or not.
 fn part_in(name: &str) -> Option<Part> {
-    let unhidden = name.strip_suffix(ABANDONED).map(|it| it.replacen("/_", "/", 1));
-    Part::parse(unhidden.as_deref().unwrap_or(name))
+    Part::parse(unhidden(name, &ABANDONED[1..]).as_deref().unwrap_or(name))
 }
 
 fn name_of(part: Part) -> String {

@@ -1,8 +1,8 @@
 //! Finds the trail's files that are gone, damaged or back. The archive then gives those that it still has.
 
 use super::{FOLDER, Trail, name_of};
-use crate::part::{Span, Volume, history_at};
-use crate::{scrub::Scrub, store::unless_lost, table::TableFile};
+use crate::part::{Part, Span, Volume, history_at};
+use crate::{scrub::Scrub, store::set_aside_from, store::unless_lost, table::TableFile};
 use anyhow::Result;
 use kestrel_archive::Blocks;
 use std::time::Duration;
@@ -85,6 +85,13 @@ impl Trail {
         }
         stored.remove(volume.blocks());
         stored.extend(self.sort_files(&names)?);
+        for part in names.iter().filter_map(|it| Part::parse(&set_aside_from(it)?)) {
+            let (store, name) = (&self.config.store, name_of(part));
+            if part == self.part_at(part.first) && !stored.contains(&part.first) {
+                store.revive(&name)?;
+                stored.extend(store.has(&name)?.then(|| part.blocks()));
+            }
+        }
         Ok(())
     }
 }

@@ -184,6 +184,17 @@ fn after_a_restore_queries_find_only_the_new_timeline_and_no_file_is_deleted() {
 }
 
 #[test]
+fn after_a_restore_is_given_up_queries_find_only_the_old_timeline_again() {
+    let (old, folder) = (Venue::new(5).run_to(650, 2), tempdir().unwrap());
+    let writer = Writer::to(folder.path());
+    writer.run(between(&old, [1, 450]));
+    let new = old.restored_to(fast(233)).run_to(510, 2);
+    Writer { lineage: restored_after(233), ..Writer::to(folder.path()) }.run(&new.blocks);
+    assert!(writer.run(between(&old, [390, 651])).is_empty());
+    assert_eq!(in_sight(folder.path()), fills(&old, [1, 601]));
+}
+
+#[test]
 fn a_second_restore_to_a_later_block_brings_back_the_files_that_the_first_one_hid() {
     for (second, archived_from) in [(270, 190), (170, 90), (120, 90)] {
         let (old, folder) = (Venue::new(5).run_to(450, 2), tempdir().unwrap());
@@ -280,6 +291,22 @@ fn a_running_writer_replaces_lost_and_damaged_files_or_else_names_them() {
 }
 
 #[test]
+fn a_file_that_only_seemed_damaged_comes_back() {
+    let (venue, folder) = (Venue::new(13).run_to(350, 2), tempdir().unwrap());
+    let (mut trail, all) = Writer::to(folder.path()).start(&venue.blocks);
+    gaps_after(&mut trail, &all, 0);
+    let file = |name: &str| folder.path().join("venue/orders/history-0/000000").join(name);
+    let name = "000000000101-000000000200.parquet";
+    let sound = std::fs::read(file(name)).unwrap();
+    std::fs::write(file(name), vec![0; sound.len()]).unwrap();
+    let source = confirming([280, 351]);
+    assert_eq!((1..30).map(|it| gaps_after(&mut trail, &source, it)).last().unwrap(), [[101, 201]]);
+    std::fs::write(file(&format!("_{name}.damaged")), sound).unwrap();
+    assert!(gaps_after(&mut trail, &source, 40).is_empty());
+    assert_eq!(in_sight(folder.path()), fills(&venue, [1, 301]));
+}
+
+#[test]
 fn no_drill_no_restore_on_other_hosts_and_no_old_replica_changes_a_store() {
     let (old, folder) = (Venue::new(11).run_to(450, 2), tempdir().unwrap());
     let new = old.restored_to(fast(233)).run_to(510, 2);
@@ -287,16 +314,16 @@ fn no_drill_no_restore_on_other_hosts_and_no_old_replica_changes_a_store() {
     let restored = || Writer { lineage: restored_after(233), ..live() };
     let refusal = |writer: Writer, venue: &Venue, runs| {
         let (before, (mut trail, source)) = (files(folder.path()), writer.start(&venue.blocks));
-        let why = trail.advance(&TrailSource { runs, ..source }, Duration::ZERO).unwrap_err();
-        assert!(before == files(folder.path()), "{why}");
-        why.to_string()
+        let why = trail.advance(&TrailSource { runs, ..source }, Duration::ZERO).err();
+        assert!(before == files(folder.path()), "{why:?}");
+        why.map(|it| it.to_string()).unwrap_or_default()
     };
     live().run(&old.blocks);
     assert!(refusal(Writer { host: "west", ..restored() }, &new, true).contains("other addresses"));
     let (elsewhere, watch) = (Writer { host: "west", ..live() }.store(), Watch::default());
     assert!(Remains::new(&elsewhere, &watch).is_err());
     restored().run(&new.blocks);
-    assert!(refusal(live(), &old, false).contains("until a majority"));
+    assert_eq!(refusal(live(), &old, false), "");
     // The last release left neither.
     for mark in ["_hosts", "_lineage.json"] {
         assert!(
