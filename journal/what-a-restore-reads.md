@@ -32,7 +32,7 @@ A receipt is the one exception. It shows that a program exists, but does not say
 
 That entry is encoded by position, so it could not simply grow. But it had a list that was empty in every log, and the new list took its byte.
 
-The state notes each setting that a request sets, so that nothing abandoned overrides it. We first meant to keep one note for a firm's limits. A firm that raised its largest order after the restore would then have lost a kill switch that it believed to be on. So each of the four parts has its note.
+The state notes each setting that a request loosens, so that nothing abandoned overrides it. We first meant to keep one note for a firm's limits. A firm that raised its largest order after the restore would then have lost a kill switch that it believed to be on. So each of the four parts has its note.
 
 A closing cannot stand until its account's money has been taken again, which comes later than the rights. So a late replica offers closings in a second entry.
 

@@ -10,9 +10,8 @@ could trade.
 did not note which settings had been decided since the restore.
 
 **Fix.** Under rules 8 that entry has the later settings, and the stricter value holds as it does for founders. It
-has complete closings too, once their money has left. The state notes each setting that a request sets, and a firm's
+has complete closings too, once their money has left. The state notes each setting that a request loosens, and a firm's
 kill switch apart from each of its limits. That costs one row for each such setting, in restored venues only.
 
 **Tests.** `a_late_replica_carries_over_each_limit_that_the_firm_has_not_set_since`,
-`a_late_replica_keeps_a_stricter_setting_unless_the_operator_has_set_it_since`,
 `a_late_replica_keeps_an_account_closed_unless_a_deposit_is_due`, and the model's `kill_switches_and_firms_limits`.

@@ -476,7 +476,7 @@ impl Machine {
                 self.exchange.apply(account, op, &mut self.outbox.open.raw);
                 self.slow.note_withdrawal(account);
             }
-            Op::Admin(admin) => self.administer(account, op, admin)?,
+            Op::Admin(admin) => self.administer_and_note(account, op, admin)?,
             _ => _ = self.exchange.apply_in_full(account, op, out),
         }
         if matches!(op, Op::Admin(_) | Op::Withdraw(_)) && self.rules().keeps_ledger() {

@@ -1,7 +1,8 @@
 //! The settings and closings of abandoned blocks that a replica tells of after a restore has ended.
 //!
-//! The stricter value of each setting holds, unless a request has set it since, or a later abandoned value has counted.
-//! A firm's kill switch and each of its limits count apart. A closed account is closed again if it is frozen and empty.
+//! The stricter value of each setting holds, unless a request has loosened it since, or a later abandoned value has counted.
+//! A firm's kill switch and each of its limits count apart, and any request that names one settles it.
+//! A closed account is closed again if it is frozen and empty.
 
 use crate::Model;
 use kestrel_types::*;
@@ -43,6 +44,16 @@ impl Model {
         if self.amended.is_some() {
             self.settled.extend(matters.into_iter().map(|it| (it, now)));
         }
+    }
+
+    pub(crate) fn administer_and_note(&mut self, action: &Admin) -> Result<(), Reject> {
+        let value = |this: &Self| this.value_of(&action.setting()?);
+        let before = value(self);
+        self.administer(action)?;
+        let loosened =
+            before.zip(value(self)).filter(|(before, now)| now.clone().stricter(before) != *now);
+        self.decide(loosened.map(|it| Matter::Setting(it.0.name())));
+        Ok(())
     }
 
     pub(crate) fn count_actions(&mut self, actions: &[(Moment, Admin)]) {

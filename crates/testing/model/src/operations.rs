@@ -111,7 +111,7 @@ impl Model {
             Op::Admin(admin) if let Admin::Retract(id) = **admin => {
                 self.retract(request.id.key, id)?
             }
-            Op::Admin(admin) => self.administer(admin)?,
+            Op::Admin(admin) => self.administer_and_note(admin)?,
             Op::Manage { program, action } => {
                 self.manage_on_request(request, who, *program, action)?
             }

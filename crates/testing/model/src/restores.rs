@@ -18,7 +18,7 @@
 //! - A replica that joins late also reapplies revocations, restrictions and hand-overs. It leaves alone any right that
 //!   a request has given since, and changes no operator's key if no full key would be left.
 
-use crate::{Model, exchange::need, late_settings::Matter, slow_lane::Lanes};
+use crate::{Model, exchange::need, slow_lane::Lanes};
 use kestrel_types::*;
 use std::collections::BTreeSet;
 
@@ -208,11 +208,6 @@ impl Model {
     /// A latecomer leaves alone what a request has given, by the events from this place on.
     pub(crate) fn count_what_is_given(&mut self, from: usize) {
         let now = (self.now.exchange.history, self.last.id.next());
-        let settings = self.now.exchange.events[from..].iter().filter_map(|it| match &it.1 {
-            Event::Administered(action) => Some(Matter::Setting(action.setting()?.name())),
-            _ => None,
-        });
-        self.decide(Vec::from_iter(settings));
         let events = self.now.exchange.events[from..].iter().filter(|_| self.amended.is_some());
         for (right, is_given) in Vec::from_iter(events.flat_map(|it| rights_decided_by(&it.1))) {
             self.counted.retain(|it| !count_as_one(it.0, right));
@@ -480,7 +475,7 @@ impl Model {
         let (deposits, result_at) =
             (self.now.exchange.net_deposits, self.now.exchange.events.len());
         let op = Op::Admin(admin.clone().into());
-        if self.administer(&admin).is_ok() {
+        if self.administer_and_note(&admin).is_ok() {
             self.now.exchange.tell_venue(AccountId::VENUE, &op, None, deposits, result_at);
         }
     }

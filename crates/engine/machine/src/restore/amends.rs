@@ -119,7 +119,7 @@ impl Machine {
         self.roster().amended(&news).orphans.contains(&AccountId::VENUE).then_some(spared)
     }
 
-    /// Notes the rights and the settings that a request has just decided, so that no abandoned change undoes that.
+    /// Notes the rights that a request has just given, so that no abandoned change takes them away.
     #[cold]
     pub(crate) fn note_decisions(&mut self, result_at: usize) {
         if !self.takes_addenda() || !self.rules().amends_lock_nobody_out() {
@@ -130,9 +130,6 @@ impl Machine {
             told.note_event((*account, now), event, self.head.time);
         }
         told.amends.rights.into_iter().for_each(|it| self.forks.rights.note_decision(it));
-        for setting in told.settings.iter().filter_map(|it| it.1.setting()) {
-            self.note_setting_decided(setting.name(), 0);
-        }
     }
 
     /// Whether it takes an [`Entry::Addendum`].

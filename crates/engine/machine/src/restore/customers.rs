@@ -113,24 +113,20 @@ impl Proceedings {
         done.flat_map(with_stand_ins).collect()
     }
 
-    /// The same for a state whose restore has ended, as [`Amends::actions`]. It also forgets the completed closings
-    /// that the state has, or that the operator has since decided against.
-    pub fn take_standing_late(
-        &mut self,
-        machine: &Machine,
-        told: &Findings,
-    ) -> Vec<(Moment, Admin)> {
+    /// Without the completed closings that a state has, or that its operator has since decided against.
+    pub fn open_in(mut self, machine: &Machine) -> Self {
         self.closings.retain(|id, it| it.0 != Headway::Done || machine.awaits_closing(*id));
-        let action = |terms: &ClosingTerms, at| (at, Admin::CloseAccount(terms.clone()));
-        let news =
-            self.closings.extract_if(.., |_, it| machine.news_of(&action(&it.1, it.2)).is_some());
-        let mut news = Self { closings: news.collect(), ..Self::default() };
-        let moments = BTreeMap::from_iter(news.closings.iter().map(|(id, it)| (*id, it.2)));
-        let standing = news.take_standing(machine, told);
-        self.closings.extend(news.closings);
+        self
+    }
+
+    /// The closings that can stand in a state whose restore has ended, as [`Amends::actions`].
+    pub fn standing_late(mut self, machine: &Machine, told: &Findings) -> Vec<(Moment, Admin)> {
+        let moments = BTreeMap::from_iter(self.closings.iter().map(|(id, it)| (*id, it.2)));
         let at =
             |account| moments.get(&account).or_else(|| moments.get(told.masters.get(&account)?));
-        standing.iter().filter_map(|it| Some(action(it, *at(it.account)?))).collect()
+        let standing = self.take_standing(machine, told).into_iter();
+        let actions = standing.filter_map(|it| Some((*at(it.account)?, Admin::CloseAccount(it))));
+        actions.filter(|it| machine.news_of(it).is_some()).collect()
     }
 
     /// What the operator has to begin again.

@@ -1,6 +1,6 @@
 //! The settings and closings of abandoned blocks that come to light after a restore has ended. Since rules 8.
 //!
-//! Each counts once, as a change of a right does, and none counts against what a request has decided since.
+//! Each counts once, as a change of a right does, and none counts against what a request has loosened since.
 
 use crate::Machine;
 use crate::restore::rights::RightKey;
@@ -89,15 +89,35 @@ impl Machine {
         }
     }
 
-    /// Notes that a request has just set a part of a setting.
-    pub(crate) fn note_setting_decided(&mut self, name: SettingName, part: u8) {
-        if self.takes_addenda() && self.rules().carries_settings_late() {
+    fn notes_settings(&self) -> bool {
+        self.takes_addenda() && self.rules().carries_settings_late()
+    }
+
+    /// Runs an operator's action. To change a setting decides against its abandoned values only if that loosens it.
+    pub(crate) fn administer_and_note(
+        &mut self,
+        account: AccountId,
+        op: &Op,
+        action: &Admin,
+    ) -> Result<(), Reject> {
+        let before = self.notes_settings().then(|| self.setting(&action.setting()?)).flatten();
+        self.administer(account, op, action)?;
+        if let Some(before) = before
+            && self.setting(&before).is_some_and(|now| now.clone().stricter(&before) != now)
+        {
+            self.note_setting_decided(before.name(), 0);
+        }
+        Ok(())
+    }
+
+    fn note_setting_decided(&mut self, name: SettingName, part: u8) {
+        if self.notes_settings() {
             let now = (self.history(), self.head.id.next());
             self.forks.rights.raise(RightKey::of_setting(name, part), now);
         }
     }
 
-    /// The same for a firm's request, even if that has changed nothing.
+    /// A firm's request decides each part that it names, even if that changes nothing.
     pub(crate) fn note_firms_decisions(&mut self, scope: FirmScope, changes: &[FirmChange]) {
         let name = Setting::Firm(scope, FirmLimits::default()).name();
         changes.iter().for_each(|it| self.note_setting_decided(name, part_of(it)));

@@ -1,9 +1,10 @@
 //! Changes of rights and settings that come to light after a restore has ended. See `docs/operators/backups.md`.
 //!
 //! Founders compare an old folder's state with the backup's. A latecomer compares it with the running state, which
-//! knows what has been given since.
+//! knows what has been given since. It may still be catching up when it makes an offer, so it says what is left of
+//! settings and closings only once its state has taken that.
 
-use crate::{Change, Machine, Roster, restore::customers::Proceedings};
+use crate::{Machine, Roster, restore::customers::Proceedings};
 use kestrel_types::*;
 
 /// What one replica knows of abandoned blocks, but for money that moves again.
@@ -20,7 +21,7 @@ pub struct LateChanges {
 }
 
 impl LateChanges {
-    /// Gives the amends to offer a state that has ended its restore, and describes what is left to the operator.
+    /// Gives the amends to offer a state that has ended its restore, and describes the rights that are left to the operator.
     pub fn weigh(&mut self, machine: &Machine) -> (Amends, Vec<String>) {
         let forks = &machine.forks;
         let is_new = |at: Moment| forks.restore_after(at.0).is_some() && !forks.has_read(at);
@@ -35,22 +36,13 @@ impl LateChanges {
         told.settings.retain(|it| is_new(it.0));
         let passed_on = pass_on_to_stand_ins(told, machine);
 
-        let mut amends = told.amends.clone();
-        for (place, action) in told.settings.iter().chain(&passed_on).enumerate() {
-            let change_to = |it: &Admin| machine.change_to(it.setting()?);
-            let Some(Change { own, later, .. }) = change_to(&action.1) else { continue };
-            let kept = machine.news_of(action).and_then(|it| change_to(&it)).map(|it| it.kept);
-            let kept = kept.filter(|it| *it != own);
-            amends.actions.extend(kept.is_some().then(|| action.clone()));
-            let fate = if kept.is_some() {
-                "which holds only where it is the stricter"
-            } else {
-                "which is undone"
-            };
-            if is_listing && kept != Some(later) && place < told.settings.len() {
-                left.push(format!("the setting {:?}, {fate}", action.1));
-            }
-        }
+        let tightens = |action: &&(Moment, Admin)| {
+            let change = machine.news_of(action).and_then(|it| machine.change_to(it.setting()?));
+            change.is_some_and(|it| it.kept != it.own)
+        };
+        let actions = told.settings.iter().chain(&passed_on).filter(tightens).cloned().collect();
+        let amends = Amends { actions, ..told.amends.clone() };
+        told.settings.retain(|_| is_listing);
         told.amends.rights.retain(|it| is_new(it.1) && forks.is_news(it));
         left.extend(
             own.iter().flat_map(|it| it.undone(told)).map(|it| format!("{it}, which is undone")),
@@ -58,11 +50,30 @@ impl LateChanges {
         (amends, left)
     }
 
-    /// The same for closings and recoveries. Call it once the state has those amends, and the abandoned money.
-    pub fn weigh_proceedings(self, machine: &Machine) -> (Amends, Vec<String>) {
-        let mut proceedings = Proceedings::default().and_later(&self.told);
-        let actions = proceedings.take_standing_late(machine, &self.told);
-        (Amends { actions, ..Amends::default() }, proceedings.describe().collect())
+    /// Whether [`Self::closings`] or [`Self::left`] may have anything.
+    pub fn has_more(&self) -> bool {
+        !self.told.settings.is_empty() || self.told.gains.iter().any(|it| it.1.is_a_step())
+    }
+
+    /// The amends that keep accounts closed. Call it once the state has the first ones, and the abandoned money.
+    pub fn closings(&self, machine: &Machine) -> Amends {
+        let actions = self.proceedings(machine).standing_late(machine, &self.told);
+        Amends { actions, ..Amends::default() }
+    }
+
+    /// Describes the settings, closings and recoveries that are left to the operator, once the state has those too.
+    pub fn left(&self, machine: &Machine) -> Vec<String> {
+        let settings = machine.changed_settings(&self.told).into_iter().map(|it| {
+            format!(
+                "the setting {:?}, which is undone where it differs from {:?}",
+                it.later, it.own
+            )
+        });
+        settings.chain(self.proceedings(machine).describe()).collect()
+    }
+
+    fn proceedings(&self, machine: &Machine) -> Proceedings {
+        Proceedings::default().and_later(&self.told).open_in(machine)
     }
 
     /// Describes the losses of rights that it cannot tell from what has been given since.

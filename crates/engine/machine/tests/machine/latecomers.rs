@@ -2,7 +2,7 @@
 
 use crate::custody::*;
 use crate::operators::under;
-use crate::restores::{HISTORY, OPERATOR, release, reloaded, restored, send};
+use crate::restores::{HISTORY, OPERATOR, release, reloaded, restored};
 use crate::venue::*;
 use kestrel_machine::{LateChanges, LateMoney};
 use kestrel_types::*;
@@ -38,11 +38,9 @@ fn view(viewer: AccountId, sees: bool) -> Op {
 fn weigh(venue: &mut Venue, folder: &Venue) -> String {
     let state = codec::decode(&codec::encode(&folder.machine.roster())).unwrap();
     let states = vec![((HistoryId::ORIGINAL, folder.machine.head().id), state)];
-    let (amends, left) = LateChanges { states, ..<_>::default() }.weigh(&venue.machine);
-    venue.apply(Entry::Addendum(amends.clone().into()));
-    venue.close();
-    assert_eq!(venue.machine.is_news(&amends), Some(false));
-    left.join("\n")
+    let mut late = LateChanges { states, ..<_>::default() };
+    let (amends, left) = late.weigh(&venue.machine);
+    [left, finish_late(venue, &late, amends)].concat().join("\n")
 }
 
 #[test]
@@ -75,30 +73,56 @@ fn a_late_folders_state_takes_lost_rights_away_but_none_that_was_given_since() {
 /// Lets a venue take all that a late replica's records tell, and gives what is left to the operator.
 pub fn tell_late(venue: &mut Venue, told: &Findings) -> String {
     let mut late = LateChanges { told: told.clone(), is_latecomers: true, ..<_>::default() };
-    let take = |venue: &mut Venue, (amends, left): (Amends, Vec<String>)| {
+    let (amends, left) = late.weigh(&venue.machine);
+    [left, finish_late(venue, &late, amends)].concat().join("\n")
+}
+
+fn finish_late(venue: &mut Venue, late: &LateChanges, first: Amends) -> Vec<String> {
+    let take = |venue: &mut Venue, amends: Amends| {
         venue.apply(Entry::Addendum(amends.clone().into()));
         venue.close();
         assert_eq!(venue.machine.is_news(&amends), Some(false));
-        left
     };
-    let weighed = late.weigh(&venue.machine);
-    let left = take(venue, weighed);
-    let weighed = late.weigh_proceedings(&venue.machine);
-    [left, take(venue, weighed)].concat().join("\n")
+    take(venue, first);
+    take(venue, late.closings(&venue.machine));
+    late.left(&venue.machine)
 }
 
 #[test]
-fn a_late_replica_keeps_a_stricter_setting_unless_the_operator_has_set_it_since() {
-    let delay = |ms| admin(Admin::SetUpgradeDelay(Millis(ms)));
-    let told = findings_since(Venue::new(1), |it| it.accepts(OPERATOR, delay(40 * DAY_MS)));
-    for is_decided in [false, true] {
-        let mut venue = restored(Venue::new(1), Restore::default());
-        if is_decided {
-            assert_eq!(send(&mut venue, OPERATOR, delay(DAY_MS)), Event::Done);
-        }
-        let left = tell_late(&mut venue, &told);
-        let is_kept = |it: &Event| *it == Event::Administered(told.settings[0].1.clone().into());
-        assert_eq!((venue.events().any(is_kept), left.is_empty()), (!is_decided, !is_decided));
+fn a_late_replica_keeps_a_stricter_setting_or_lists_it_whatever_was_set_while_it_caught_up() {
+    let terms = |venue: &mut Venue, change: fn(&mut MarketTerms)| {
+        let Reply::Markets(markets) = venue.ask(Query::Markets) else { unreachable!() };
+        let mut terms = markets[0].spec.terms;
+        change(&mut terms);
+        (terms, admin(Admin::SetTerms { market: markets[0].id, terms }))
+    };
+    let backup = || {
+        let mut venue = Venue::new(1);
+        let op = terms(&mut venue, |it| it.leverage_max = 8).1;
+        assert_eq!(venue.send(OPERATOR, [op]).first(), Some(&Event::Done));
+        venue
+    };
+    let told = findings_since(backup(), |venue| {
+        let op = terms(venue, |it| it.leverage_max = 5).1;
+        venue.accepts(OPERATOR, op);
+    });
+    let changes: [(fn(&mut MarketTerms), _); 3] = [
+        (|_| {}, (5, false)),
+        (|it| it.taker_fee.0 += 1, (5, true)),
+        (|it| it.leverage_max = 9, (9, true)),
+    ];
+    for (change, expected) in changes {
+        let mut venue = restored(backup(), Restore::default());
+        let mut late = LateChanges { told: told.clone(), is_latecomers: true, ..<_>::default() };
+        let amends = late.weigh(&venue.machine).0;
+        let op = terms(&mut venue, change).1;
+        venue.accepts(OPERATOR, op);
+        let left = finish_late(&mut venue, &late, amends);
+        assert_eq!(
+            (terms(&mut venue, |_| {}).0.leverage_max, !left.is_empty()),
+            expected,
+            "{left:?}"
+        );
     }
 }
 

@@ -40,8 +40,9 @@ pub(super) struct Payouts {
     was_shown: bool,
     /// What waits for the state to end its restore.
     pub changes: Option<Box<LateChanges>>,
-    /// The same once it has been weighed, since a closing can stand only after its account's money has left.
-    proceedings: Option<Box<LateChanges>>,
+    /// The same once its rights have been offered, and whether its closings have been too. One can stand only after
+    /// its account's money has left.
+    weighed: Option<(Box<LateChanges>, bool)>,
     /// Whether its state may lack some of the money.
     is_offering: bool,
     due: Duration,
@@ -95,19 +96,21 @@ impl Payouts {
     pub fn weigh_changes(&mut self, machine: &Machine) -> Option<Box<Amends>> {
         let has_money =
             !self.known.is_unread && !self.is_offering && self.known.doubtful.is_empty();
-        let (amends, left) = match self.proceedings.take_if(|_| has_money) {
-            Some(changes) => changes.weigh_proceedings(machine),
+        let (amends, left) = match self.weighed.take_if(|_| has_money) {
+            Some((changes, true)) => (None, changes.left(machine)),
+            Some((changes, false)) => {
+                (Some(self.weighed.insert((changes, true)).0.closings(machine)), Vec::new())
+            }
             None => {
                 let mut changes =
                     self.changes.take_if(|it| machine.has_ended_restore(it.history))?;
-                let weighed = changes.weigh(machine);
-                self.proceedings =
-                    changes.told.gains.iter().any(|it| it.1.is_a_step()).then_some(changes);
-                weighed
+                let (amends, left) = changes.weigh(machine);
+                self.weighed = changes.has_more().then_some((changes, false));
+                (Some(amends), left)
             }
         };
         left.into_iter().for_each(|it| self.leave(it));
-        Some(amends.into())
+        amends.map(Box::new)
     }
 
     /// Whether no release has accepted what is left.
@@ -127,7 +130,7 @@ impl Payouts {
         } else if *is_unread || !doubtful.is_empty() {
             Some("it is searching its records for abandoned movements".into())
         } else {
-            (lacks_rights || self.proceedings.is_some())
+            (lacks_rights || self.weighed.is_some())
                 .then(|| "it has abandoned changes of rights left to offer".into())
         };
         board.alarm(CARRYING_OVER, work);
