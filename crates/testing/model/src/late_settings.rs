@@ -2,7 +2,7 @@
 //!
 //! The stricter value of each setting holds, unless a request has loosened it since, or a later abandoned value has counted.
 //! A firm's kill switch and each of its limits count apart, and any request that names one settles it.
-//! A closed account is closed again if it is frozen and empty.
+//! A closed account is closed again if it is frozen and empty, unless a request has given it another status since.
 
 use crate::Model;
 use kestrel_types::*;
@@ -53,6 +53,11 @@ impl Model {
         let loosened =
             before.zip(value(self)).filter(|(before, now)| now.clone().stricter(before) != *now);
         self.decide(loosened.map(|it| Matter::Setting(it.0.name())));
+        if let Admin::SetAccountStatus { account, status } = *action
+            && status != AccountStatus::Frozen
+        {
+            self.decide([Matter::Closing(account)]);
+        }
         Ok(())
     }
 

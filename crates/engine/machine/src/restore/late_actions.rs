@@ -93,7 +93,8 @@ impl Machine {
         self.takes_addenda() && self.rules().carries_settings_late()
     }
 
-    /// Runs an operator's action. To change a setting decides against its abandoned values only if that loosens it.
+    /// Runs an operator's action. To change a setting decides against its abandoned values only if that loosens it,
+    /// and any status but frozen decides against an abandoned closing.
     pub(crate) fn administer_and_note(
         &mut self,
         account: AccountId,
@@ -105,21 +106,26 @@ impl Machine {
         if let Some(before) = before
             && self.setting(&before).is_some_and(|now| now.clone().stricter(&before) != now)
         {
-            self.note_setting_decided(before.name(), 0);
+            self.note_decided(RightKey::of_setting(before.name(), 0));
+        }
+        if let Admin::SetAccountStatus { account, status } = *action
+            && status != AccountStatus::Frozen
+        {
+            self.note_decided(RightKey::of_closing(account));
         }
         Ok(())
     }
 
-    fn note_setting_decided(&mut self, name: SettingName, part: u8) {
+    fn note_decided(&mut self, key: RightKey) {
         if self.notes_settings() {
             let now = (self.history(), self.head.id.next());
-            self.forks.rights.raise(RightKey::of_setting(name, part), now);
+            self.forks.rights.raise(key, now);
         }
     }
 
     /// A firm's request decides each part that it names, even if that changes nothing.
     pub(crate) fn note_firms_decisions(&mut self, scope: FirmScope, changes: &[FirmChange]) {
         let name = Setting::Firm(scope, FirmLimits::default()).name();
-        changes.iter().for_each(|it| self.note_setting_decided(name, part_of(it)));
+        changes.iter().for_each(|it| self.note_decided(RightKey::of_setting(name, part_of(it))));
     }
 }

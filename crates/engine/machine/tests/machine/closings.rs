@@ -255,6 +255,17 @@ fn a_late_replica_keeps_an_account_closed_unless_a_deposit_is_due() {
 }
 
 #[test]
+fn no_later_freeze_brings_back_a_closing_that_the_operator_has_decided_against() {
+    let told = findings_since(emptied(), close_and_wait);
+    let mut office = Office(restored_knowing(emptied, &Findings::default()));
+    for status in [AccountStatus::Active, AccountStatus::Frozen] {
+        crate::restores::send(&mut office.0, VENUE, set(status));
+    }
+    tell_late(&mut office.0, &told);
+    assert_eq!(office.stage(), None);
+}
+
+#[test]
 fn a_further_restore_lists_a_closing_until_the_operator_has_decided_against_it() {
     let backup = || Office::closing().0;
     let mut findings = Findings::default();
