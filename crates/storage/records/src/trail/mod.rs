@@ -172,6 +172,18 @@ impl Trail {
              there, delete {START_FILE} in the data folder"
         );
         store.check_is_alone()?;
+        let histories = || names.iter().filter_map(|it| part_in(it)).map(|it| it.history);
+        ensure!(
+            noted.is_some()
+                || histories().next().is_none()
+                || histories().any(|it| it == lineage.history())
+                || store.has(tidy::MARKER)?
+                || store.has(hosts::HOSTS)?,
+            "replicas of release 0.7.0 keep another history there, and did not note their \
+             addresses. Give a drill a copy of it. In a copy, or once those replicas have stopped \
+             for good, put an empty file `{}` beside the folder `{FOLDER}`",
+            hosts::HOSTS
+        );
         hosts::claim(store, &store.hosts, lineage)?;
         let stored = self.sort_files(&names)?;
         if tidy::shown(store)?.as_ref() != Some(lineage) {

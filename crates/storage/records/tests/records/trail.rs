@@ -336,6 +336,22 @@ fn no_drill_no_restore_on_other_hosts_and_no_old_replica_changes_a_store() {
 }
 
 #[test]
+fn no_restore_takes_a_store_of_the_last_release_until_the_operator_says_so() {
+    let (old, folder) = (Venue::new(11).run_to(450, 2), tempdir().unwrap());
+    let new = old.restored_to(fast(233)).run_to(510, 2);
+    Writer::to(folder.path()).run(&old.blocks);
+    let marks = ["_hosts", "_lineage.json"].map(|it| folder.path().join("venue").join(it));
+    marks.iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    let restored = Writer { lineage: restored_after(233), ..Writer::to(folder.path()) };
+    let (before, (mut trail, source)) = (files(folder.path()), restored.start(&new.blocks));
+    let why = trail.advance(&source, Duration::ZERO).unwrap_err().to_string();
+    assert!(why.contains("did not note their addresses") && before == files(folder.path()));
+    std::fs::write(&marks[0], "").unwrap();
+    assert!(gaps_after(&mut trail, &source, 0).is_empty());
+    assert_eq!(in_sight(folder.path()), fills(&new, [1, 501]));
+}
+
+#[test]
 fn another_thread_sees_a_writer_hang() {
     let (venue, folder) = (Venue::new(12).run_to(150, 2), tempdir().unwrap());
     let (mut trail, source) = Writer::to(folder.path()).start(&venue.blocks);
