@@ -453,6 +453,22 @@ fn a_step_back_hides_no_moment_from_a_restore_to_a_time() {
     assert_eq!(choices.map(|at| venue.reach(Some(at))), choices);
 }
 
+/// A known issue. No block and no file of the records shows that the time went back.
+#[test]
+#[should_panic(expected = "it ends before the blocks of that time")]
+fn known_a_restore_to_a_time_misses_a_step_back_within_a_gap() {
+    let mut venue = Venue::new(&SimDisk::new(0));
+    let (all, ahead) = (&[1, 2, 3][..], 3_600_000);
+    for (error, alive) in [(0, all), (ahead, all), (0, &[]), (ahead, &[])] {
+        venue.clock_error_ms = error;
+        venue.run(10, 1, alive);
+    }
+    venue.checkpoint();
+    venue.trim(3);
+    venue.run(20, 1, all);
+    assert!(venue.last_by(12_000).is_err(), "it ends before the blocks of that time");
+}
+
 fn claim(cluster: &str, history: u64, hosts: &str) -> Claim {
     let hosts = hosts.split(',').map(String::from).collect();
     Claim { cluster: cluster.into(), history: HistoryId(history), hosts }

@@ -223,3 +223,18 @@ fn a_replicas_own_bucket_or_cheaper_store_stays_its_venues_while_the_others_are_
         assert_eq!(["dexyz", "abcde"].map(is_taken_by), [true, false]);
     }
 }
+
+/// A known issue. A shared bucket looks the same to a drill.
+#[test]
+#[should_panic(expected = "replicas at other addresses")]
+fn known_a_restore_refuses_the_bucket_of_a_replica_that_was_down_while_half_were_replaced() {
+    let bucket = PlainBucket::start();
+    let [old, restoring] = ["abcde", "dexyz"].map(|members| {
+        let store = bucket.store("");
+        store.hosts.set(members.chars().map(String::from).collect());
+        store
+    });
+    let venue = Venue::new(2).run_to(150, 1);
+    run(&mut [&mut Replica::on(1, old, &original()).archiving(&venue.blocks)], 0..9);
+    restoring.check_is_not_others().unwrap();
+}

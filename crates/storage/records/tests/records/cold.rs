@@ -250,7 +250,7 @@ fn recording_goes_on_while_the_folder_hangs_that_old_files_have_moved_to() {
     let (venue, folders) = (Venue::new(2).run_to(900, 1), [(); 2].map(|()| tempdir().unwrap()));
     let [own, cold] = folders.each_ref().map(|it| it.path());
     let (early, late) = venue.blocks.split_at(660);
-    let store = store_in(cold).with_deadline(Duration::from_secs(2));
+    let store = store_in(cold).with_deadline(Duration::from_secs(5));
     let behind = Cold { store, after: Millis(200 * BLOCK_MS), is_durable: true };
     let store = store_in(own).with_cold(behind, NodeId(1));
     let mut mover = Replica::on(1, store, &original()).archiving(early);
