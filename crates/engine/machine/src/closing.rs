@@ -193,6 +193,9 @@ impl Machine {
 
     fn note_closing(&mut self, closing: Closing) {
         self.operators.closings.set(&closing);
+        if !self.operators.closings.is_open(closing.terms.account) {
+            self.exchange.refuse_payments(closing.terms.account, false);
+        }
         for account in [closing.terms.account, VENUE] {
             self.emit(account, Event::Closing(closing.clone().into()));
         }
@@ -341,7 +344,10 @@ impl Machine {
         self.request_withdrawal(name, amount, destination.clone(), Run::First)?;
         let funds = Funds::RequestWithdrawal { amount, destination };
         self.note_movement(master, Movement { reference: reference.clone(), funds }, master);
-        closing.request = Some(reference);
+        // A program's refund is paid out too. But with a gift after each request, a stranger could hold it up for good.
+        if closing.request.replace(reference).is_some() && self.rules().closes_as_the_venue() {
+            self.exchange.refuse_payments(master, true);
+        }
         Ok(ClosingStage::Paying)
     }
 

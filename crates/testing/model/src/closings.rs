@@ -1,8 +1,8 @@
 //! Closing an account, as `docs/operators/customers.md` gives it.
 //!
 //! A closing has a turn once a second, or less often if over 10 are under way, and each turn offers up to 64 positions.
-//! From its start, the account refuses other customers' transfers and programs that are handed over. Once it is closed,
-//! it refuses deposits, keys and tokens too.
+//! From its start, the account refuses other customers' transfers and programs that are handed over. From its second
+//! request on, it refuses programs' payments. Once it is closed, it takes those, and refuses deposits, keys and tokens.
 //!
 //! Shares tie an account to a program however it came by them, and any program can claim that it has some. So a closing
 //! passes over a paused program that the account has never called or deployed, and over all that comes after its start.
@@ -102,6 +102,9 @@ impl Model {
         let who = closing.terms.account;
         self.now.exchange.tell(who, Event::Closing(closing.clone().into()));
         self.now.exchange.tell(VENUE, Event::Closing(closing.clone().into()));
+        if matches!(closing.stage, Closed | Stopped) {
+            self.now.unpayable.remove(&who);
+        }
         self.closings.insert(who, closing);
         self.closings.retain(|_, it| it.stage != Stopped);
     }
@@ -212,7 +215,9 @@ impl Model {
                 CustodyStepKind::Requested { destination: destination.clone() },
             );
             self.note_request(withdrawal, &destination);
-            closing.request = Some(reference.clone());
+            if closing.request.replace(reference.clone()).is_some() {
+                self.now.unpayable.insert(who);
+            }
             Funds::RequestWithdrawal { amount, destination }
         } else {
             self.pay_unchecked([from, who], amount.0, TransferReason::SubAccount)?;

@@ -378,6 +378,12 @@ impl<'a> Host<'a> {
     /// Moves a program's cash to an account's margin, or back if negative.
     fn pay(&mut self, id: AccountId, who: AccountId, amount: i128) -> Result<(), Reject> {
         need(amount <= self.now.programs[&id].cash, Reject::CashShort)?;
+        let exchange = &self.now.exchange;
+        let is_gift = amount > 0 && exchange.check_account(who).is_ok();
+        need(
+            !is_gift || !self.now.unpayable.contains(&exchange.head_of(who)),
+            Reject::AccountClosed,
+        )?;
         self.now.exchange.move_margin(who, amount, TransferReason::Program(id))?;
         self.note_payment(id, who, amount);
         if amount < 0 && who != id && self.now.programs.contains_key(&who) {

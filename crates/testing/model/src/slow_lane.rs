@@ -28,6 +28,8 @@ pub struct Lanes {
     /// The key that gave each, if that is known.
     pub givers: BTreeMap<(AccountId, AccountId), KeyId>,
     pub delay_min: Millis,
+    /// The masters whose closings let no program pay them.
+    pub unpayable: std::collections::BTreeSet<AccountId>,
     /// Each program that has paid into another in this slow block, with that one.
     pub payers: std::collections::BTreeSet<(AccountId, AccountId)>,
 }
@@ -45,6 +47,7 @@ impl Lanes {
             grants,
             givers: BTreeMap::new(),
             payers: <_>::default(),
+            unpayable: <_>::default(),
             delay_min: Millis(DAY_MS),
         }
     }

@@ -37,6 +37,7 @@
 //! | `0x14` | `u`, account, `0xffff` | version, [`crate::state::Outflow`] |
 //! | `0x14` | `v`, account 0, `0xffff` | version, [`crate::state::Reckoning`] |
 //! | `0x14` | `w`, account, `0xffff` | What the fund has withheld from its withdrawals |
+//! | `0x14` | `x`, account, `0xffff` | version, true, while its closing lets no program pay it |
 //! | `0x14` | `0xfd`, order id, account, client id | version: that order is asleep |
 //! | `0x14` | `0xfe`, order id, account, client id | version: that order is due |
 //! | `0x14` | `0xff`, account | [`Meter`] |

@@ -151,10 +151,13 @@ impl Engine {
         out: &mut Output,
     ) -> Result<(), Reject> {
         if self.is_move(account, amount)? {
-            self.add_collateral(Pool::Cross(account), amount);
             if reason == TransferReason::Gas {
                 self.note_escrow(account, -amount);
+            } else if !self.unpayable.is_empty() {
+                let customer = self.controls.head_of(account);
+                check(!self.unpayable.has_any_of(customer), Reject::AccountClosed)?;
             }
+            self.add_collateral(Pool::Cross(account), amount);
             self.report_cash(account, amount, reason, out);
         }
         Ok(())

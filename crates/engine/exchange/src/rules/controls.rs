@@ -1,8 +1,9 @@
 //! The operator's control of an account, and transfers between accounts. See `docs/traders/rules.md`.
 
 use super::entry::Incoming;
+use crate::export::Versioned;
 use crate::limits::{ORDER_LOTS_MAX, check, check_amount};
-use crate::state::{Controls, Pool};
+use crate::state::{ALL_MARKETS, Controls, Pool};
 use crate::{Engine, Output};
 use kestrel_types::*;
 
@@ -78,6 +79,13 @@ impl Engine {
         let incoming = Incoming::new(account, stake, &order, &Incoming::NO_EXTRAS);
         let placed = |order_id| Event::Placed { order, order_id, extras: None };
         self.accept_and_match(&incoming, placed, out)
+    }
+
+    /// Has a customer's accounts refuse programs' payments, or take them again.
+    pub fn refuse_payments(&mut self, customer: AccountId, refuses: bool) {
+        if refuses != self.unpayable.has_any_of(customer) {
+            self.unpayable.set((customer, ALL_MARKETS), Versioned::stored(refuses));
+        }
     }
 
     /// Moves the collateral of an account's isolated stakes that have no position or order to its cross pool.

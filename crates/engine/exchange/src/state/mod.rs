@@ -216,6 +216,8 @@ pub struct Engine {
     pub(crate) outflows: VenueTable<crate::export::Versioned<Outflow>>,
     /// By customer, from rules 8 on.
     pub(crate) arrears: VenueTable<crate::export::Versioned<Arrears>>,
+    /// The customers whose closings let no program pay them.
+    pub(crate) unpayable: VenueTable<crate::export::Versioned<bool>>,
     /// Its one row is under account 0.
     pub(crate) reckoning: VenueTable<crate::export::Versioned<Reckoning>>,
     /// Until when, by programs' time, a stake's orders count in no funding sample.
@@ -299,6 +301,7 @@ impl Engine {
             late_money: Table::new(Some(b'n')),
             outflows: Table::new(Some(b'u')),
             arrears: Table::new(Some(b's')),
+            unpayable: Table::new(Some(b'x')),
             reckoning: Table::new(Some(b'v')),
             discredited: Table::new(Some(b'd')),
             firing_work: Table::new(Some(b'q')),

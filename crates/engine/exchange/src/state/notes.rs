@@ -12,7 +12,7 @@ pub type StakeKey = (AccountId, MarketId);
 pub type Letter = Option<u8>;
 
 pub const SHARD_TABLES: usize = 7;
-pub const VENUE_TABLES: usize = 16;
+pub const VENUE_TABLES: usize = 17;
 
 /// A table that only work on the whole engine changes, and that is therefore not split.
 pub type VenueTable<V> = Table<V, 1>;
@@ -50,6 +50,7 @@ impl Engine {
             &self.late_money,
             &self.outflows,
             &self.arrears,
+            &self.unpayable,
             &self.reckoning,
             &self.fee_tiers,
             &self.funding_carry,
@@ -72,6 +73,7 @@ impl Engine {
             &mut self.late_money,
             &mut self.outflows,
             &mut self.arrears,
+            &mut self.unpayable,
             &mut self.reckoning,
             &mut self.fee_tiers,
             &mut self.common.funding_carry,

@@ -506,3 +506,23 @@ fn it_sells_nothing_on_a_stale_mark() {
     office.0.pass(20);
     assert_eq!((office.lots(), office.stage()), ([10, -4], Some(Stuck(Reject::StalePrice))));
 }
+
+#[test]
+fn a_strangers_program_cannot_hold_it_up_with_a_payment_after_each_request() {
+    let mut office = Office::closing();
+    office.0.queue(BOB, probe::deploy(&[]));
+    let program = office.0.settle()[0].program.unwrap();
+    let (amount, grant) = (Atoms(1), Grant { spend: Atoms(1), trade: false });
+    let gift = probe::call(program, &[probe::take(BOB, amount), probe::pay(DESK, amount)], grant);
+    let reverts = ["a", "b"].map(|reference| {
+        let request = office.wind_down();
+        office.0.send(BOB, [Op::CancelAll { market: None }]);
+        office.0.queue(BOB, gift.clone());
+        let revert = office.0.settle().pop().unwrap().outcome.err();
+        office.expect(FOUNDER, under(reference, Funds::ConfirmWithdrawal(request)), "Done");
+        revert
+    });
+    office.0.pass(10);
+    assert_eq!(reverts, [None, Some(Revert::Refused(Reject::AccountClosed))]);
+    assert_eq!((office.stage(), office.0.account(DESK).equity), (Some(Closed), Atoms::ZERO));
+}

@@ -84,7 +84,8 @@ impl Writer {
         let query = Query::PendingWithdrawals { account: None, after: None };
         let Some(Reply::WithdrawalRequests(mut all)) = self.model.query(&query) else { panic!() };
         let funds = step(all.remove(0).withdrawal);
-        let movement = Movement { reference: "step".parse().unwrap(), funds };
+        let movement =
+            Movement { reference: format!("step-{}", self.steps.len()).parse().unwrap(), funds };
         self.send(AccountId::VENUE, OPERATOR, vec![Op::Move(movement.into())]);
     }
 }
@@ -146,6 +147,25 @@ fn no_gift_holds_up_a_closing_or_reaches_a_closed_account() {
     give(&mut log, "once-closed");
     assert_eq!(log.leavers_closing().ties, []);
     assert!(log.agree().contains_key("AccountClosed"));
+}
+
+#[test]
+fn a_programs_payment_is_paid_out_but_cannot_hold_a_closing_up_again_and_again() {
+    let mut log = Writer::with_a_leaver();
+    log.ops(1, [Op::Call(probe::deploy(&[]).into())]);
+    log.pass_two_turns();
+    log.close_leaver();
+    let (amount, grant) = (Atoms(1), Grant { spend: Atoms(1), trade: false });
+    let script = [probe::take(AccountId(1), amount), probe::pay(LEAVER, amount)];
+    let stages = [(); 2].map(|()| {
+        log.ops(1, [Op::Call(probe::call(PROGRAM, &script, grant).into())]);
+        log.pass_two_turns();
+        log.end_leavers_request(Funds::ConfirmWithdrawal);
+        log.pass_two_turns();
+        log.leavers_stage()
+    });
+    assert_eq!(stages, [Some(ClosingStage::Paying), Some(ClosingStage::Closed)]);
+    log.agree();
 }
 
 #[test]
