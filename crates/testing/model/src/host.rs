@@ -323,14 +323,7 @@ impl<'a> Host<'a> {
             }
             HostCall::Take { from, amount } => Reply::Acted(self.pay(id, from, -amount.0)),
             HostCall::Pay { to, amount } => Reply::Acted(self.pay(id, to, amount.0)),
-            HostCall::Orders { account, .. }
-                if exchange.ceilings(account).ops_per_block_max.is_some() =>
-            {
-                Reply::Acted(Err(Reject::AccountRestricted))
-            }
-            HostCall::Orders { account, ops, strict } => {
-                Reply::Traded(self.orders(account, &ops, strict))
-            }
+            HostCall::Orders { account, ops, strict } => self.orders_for(account, &ops, strict),
             HostCall::Sees { account, viewer } => Reply::Acted(self.check_sees(account, viewer)),
             HostCall::Ownership(other) => {
                 let program = then.programs.get(&other).or((other == id).then_some(&*program));
@@ -428,6 +421,13 @@ impl<'a> Host<'a> {
         need(amount <= self.now.live_grant(from, id)?.spend, Reject::NotPermitted)?;
         self.pay(id, from, -amount.0)?;
         self.now.live_grant(from, id).map(|it| it.spend.0 -= amount.0)
+    }
+
+    fn orders_for(&mut self, who: AccountId, ops: &[Op], strict: bool) -> Reply {
+        match self.now.exchange.ceilings(who).ops_per_block_max {
+            Some(_) => Reply::Acted(Err(Reject::AccountRestricted)),
+            None => Reply::Traded(self.orders(who, ops, strict)),
+        }
     }
 
     fn orders_granted(&mut self, id: AccountId, who: AccountId, ops: &[Op], strict: bool) -> Reply {
