@@ -70,6 +70,11 @@ async fn no_message_of_a_customer_stops_a_node_or_takes_much_memory() -> Result<
             _ = messages.write_all(&bytes).await;
             let block = Duration::from_millis(BLOCK_MS);
             _ = timeout(block, tokio::io::copy(&mut answers, &mut tokio::io::sink())).await;
+            // A debug build loses only the thread.
+            for node in nodes {
+                let log = std::fs::read_to_string(venue.cluster.log_path(node))?;
+                assert!(!log.contains("panicked"), "{log}");
+            }
         }
         venue.cluster.check_alive()?;
     }

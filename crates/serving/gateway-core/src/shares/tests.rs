@@ -117,3 +117,12 @@ fn a_proxy_has_one_turn_however_many_it_speaks_for() {
     let served = std::iter::from_fn(|| lines.turn().and_then(|it| lines.pop(it)));
     assert_eq!(String::from_iter(served), "acbca");
 }
+
+#[test]
+#[should_panic(expected = "a newcomer is kept out")]
+fn known_a_dozen_networks_can_take_all_that_strangers_have() {
+    let shares = Shares::new(32_768);
+    let stranger = |host| Party::stranger([192, 0, 2, host].into(), None);
+    let _held = Vec::from_iter((1..=12).map(|host| all_of(&shares, stranger(host))));
+    assert!(shares.take(stranger(13)).is_ok(), "a newcomer is kept out");
+}
