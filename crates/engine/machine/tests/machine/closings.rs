@@ -452,15 +452,20 @@ fn it_does_not_end_while_another_account_owes_it() {
     assert_eq!(office.stage(), Some(Paying));
 }
 
+/// Bob deploys a program that keeps the rows of a fund.
+fn claim_shares_for_alice(venue: &mut Venue) {
+    let balance = [&[fund::BALANCES_TAG][..], &ALICE.0.to_le_bytes()].concat();
+    let rows =
+        [probe::set(&[fund::CHARTER_TAG], &[1]), probe::set(&balance, &5_i128.to_le_bytes())];
+    venue.queue(BOB, probe::deploy(&rows));
+    assert!(venue.settle()[0].program.is_some());
+}
+
 #[test]
 fn shares_that_come_after_its_start_do_not_hold_it_up() {
     let mut office = Office::closing();
     let request = office.wind_down();
-    let balance = [&[fund::BALANCES_TAG][..], &ALICE.0.to_le_bytes()].concat();
-    let rows =
-        [probe::set(&[fund::CHARTER_TAG], &[1]), probe::set(&balance, &5_i128.to_le_bytes())];
-    office.0.queue(BOB, probe::deploy(&rows));
-    assert!(office.0.settle()[0].program.is_some());
+    claim_shares_for_alice(&mut office.0);
     office.expect(FOUNDER, close(ALICE), "Done");
     office.expect(FOUNDER, under("a", Funds::ConfirmWithdrawal(request)), "Done");
     office.0.pass(10);
@@ -525,4 +530,12 @@ fn a_strangers_program_cannot_hold_it_up_with_a_payment_after_each_request() {
     office.0.pass(10);
     assert_eq!(reverts, [None, Some(Revert::Refused(Reject::AccountClosed))]);
     assert_eq!((office.stage(), office.0.account(DESK).equity), (Some(Closed), Atoms::ZERO));
+}
+
+#[test]
+#[should_panic(expected = "TiedToProgram")]
+fn known_a_strangers_false_shares_keep_a_closing_from_beginning() {
+    let mut office = with_two_steps();
+    claim_shares_for_alice(&mut office.0);
+    office.expect(FOUNDER, close(ALICE), "Done");
 }
