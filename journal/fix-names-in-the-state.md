@@ -16,7 +16,7 @@ order, cancel and replace. Its result tells a later name to the stream, so drop 
 |---|---|
 | A replace gives its order a new tag | A name of 27 characters takes 178 bits. It fits in the client id and the tag together, and the id cannot change |
 | The engine knows FIX's orders by a mark in their ids | It adds a test to every order in three fast paths, and has no room for a later name |
-| The engine rejects duplicates itself | It would have to bar an order by a later operation, or put the name first. Only a request's first operation makes way for itself. The fence already makes a session's view final |
+| The engine rejects duplicates itself | It would have to bar an order by a later operation, or put the name first. Only a request's first operation makes way for itself. The fence makes a session's view final. That was a wrong guess for two `SenderCompID`s, which can still both run a name that they send together |
 | Keep every name | Nothing bounds that |
 | **An operation that only records** | Orders of other protocols pay one comparison for each request |
 
@@ -36,12 +36,15 @@ With bounded memory, an unknown name is either new or forgotten, and only the cl
 | Reject an order whose time is ahead | It is sound, but stops firms that write local time, and that trade today |
 | A floor, as for nonces: the latest time among forgotten names | It needs no archive. But a burst of over 2,000 orders within one second, in whole seconds, has all its resends refused |
 | The most that the account's times have ever been ahead | One wrong order spoils the account for good |
-| **The latest time that was over 30 s ahead when its order ran** | Any other order that the archive has dropped was made before the archive's start and those 30 s. It heals as time passes |
+| **The latest time that was over 30 s ahead when its order ran** | Any other order that the archive has dropped was made before the archive's start and those 30 s. It heals as time passes. A tester's order of 2099 showed that it did not, so times over a day ahead are now kept apart, as a range |
 
 ## A resent replace
 
 To skip each replace that is known to have run would be wrong. An earlier one may have been refused or forgotten, and would now run last. So once a resent replace of an order has run, the later
 ones run again too, and the order ends as the client last asked.
+
+That was not enough. A replay answers the later replace but not the earlier one's rejection, so a client may resend only the earlier. If the order got its last name after the cursor, an unknown
+resend now runs only if it names that one, or comes behind its resend.
 
 ## What it costs
 

@@ -249,23 +249,29 @@ def test_a_woken_gateway_changes_no_quotes_of_a_maker_that_has_moved(venue: Venu
         assert new.orders() == []
 
 
-@pytest.mark.parametrize("is_alive", [False, True])
-def test_a_backlog_keeps_only_a_live_makers_quotes(venue: Venue, is_alive: bool) -> None:
+TOO_DEEP = pytest.mark.xfail(reason="its pongs lie beyond what is read ahead", strict=False)
+
+
+@pytest.mark.parametrize(
+    ("end", "reads"),
+    [("hangs", 5_000), ("closes", 5_000), ("", 5_000), pytest.param("", 12_000, marks=TOO_DEEP)],
+)
+def test_a_backlog_keeps_only_a_live_makers_quotes(venue: Venue, end: str, reads: int) -> None:
     """A socket has 16 reads under way, and each takes a block. So these last for half a minute."""
     venue.let_marks_last()
     with closing(Maker(venue)) as maker, closing(Maker(venue, wallet=TAKER)) as other:
-        maker.lease(withinMs=10_000 if is_alive else 2_000)
+        maker.lease(withinMs={"hangs": 2_000, "closes": 60_000, "": 10_000}[end])
         maker.bid(ETH, (str(PRICE), "0.01"))
-        end = time.monotonic() + 12
+        until, is_alive = time.monotonic() + 12, not end
 
         def fill_every_block() -> None:
-            while time.monotonic() < end:
+            while time.monotonic() < until:
                 other.send(other.sign("kestrelCancelAll"))
                 time.sleep(0.01)
 
         with ThreadPoolExecutor() as pool:
             pool.submit(fill_every_block)
-            for number in range(5_000):
+            for number in range(reads):
                 read = {
                     "type": "orderStatus",
                     "user": maker.wallet.address,
@@ -273,8 +279,10 @@ def test_a_backlog_keeps_only_a_live_makers_quotes(venue: Venue, is_alive: bool)
                 }
                 request = {"type": "info", "payload": read}
                 maker.socket.send(json.dumps({"method": "post", "id": number, "request": request}))
+            if end == "closes":
+                maker.socket.send_close()
             # Its pings are answered only while it reads.
-            while is_alive and time.monotonic() < end:
+            while is_alive and time.monotonic() < until:
                 maker.socket.recv()
         venue.let_pass(0.2)
         assert maker.coins() == ["ETH"] * is_alive

@@ -37,6 +37,32 @@ pub struct LaterName {
     pub update: UpdateSeq,
 }
 
+/// The times of making that were more than [`CLOCK_SKEW_MAX`] ahead when their orders ran.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimesAhead {
+    /// The latest of those within a day, as local times are.
+    until: Millis,
+    /// The first and the last of the others. They are kept apart, so that one wrong year does not cover the present.
+    far: Option<(Millis, Millis)>,
+}
+
+impl TimesAhead {
+    /// Takes an order's time.
+    pub fn note(&mut self, made: Millis, now: Millis) {
+        if made > now + Millis(86_400_000) {
+            let (first, last) = self.far.unwrap_or((made, made));
+            self.far = Some((first.min(made), last.max(made)));
+        } else if made > now + CLOCK_SKEW_MAX {
+            self.until = self.until.max(made);
+        }
+    }
+
+    /// Whether a time may be one of them.
+    pub fn may_have(self, made: Millis) -> bool {
+        made <= self.until || self.far.is_some_and(|(first, last)| (first..=last).contains(&made))
+    }
+}
+
 /// A page of the names that the venue remembers for an account.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Names {
@@ -44,8 +70,8 @@ pub struct Names {
     pub first: Vec<ClientOrderId>,
     /// Those among its last [`NAMES_KEPT`] names, and the last of each live order. An order's come oldest first.
     pub later: Vec<LaterName>,
-    /// The latest time of making that was more than [`CLOCK_SKEW_MAX`] ahead when its order ran.
-    pub ahead_until: Millis,
+    /// When its orders were said to be made, where that was ahead.
+    pub ahead: TimesAhead,
     /// Where the next page starts, unless this is the last.
     pub next: Option<u64>,
 }

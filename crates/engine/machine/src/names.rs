@@ -21,7 +21,7 @@ pub(crate) struct CountsRow {
     /// The places that have been taken in each queue.
     firsts: u64,
     laters: u64,
-    ahead_until: Millis,
+    ahead: TimesAhead,
 }
 
 impl Row for CountsRow {
@@ -87,8 +87,7 @@ impl NameBook {
         let [named, Op::Name(naming)] = &request.ops[..] else { return Err(Reject::NotPermitted) };
         match (named, **naming) {
             (Op::Place { order, .. }, Naming::First(made)) => {
-                let ahead = Some(made).filter(|it| *it > now + CLOCK_SKEW_MAX);
-                self.add_first(request.account, order.client_id, ahead.unwrap_or_default());
+                self.add_first(request.account, order.client_id, [made, now]);
                 Ok(Event::Done)
             }
             (
@@ -110,10 +109,10 @@ impl NameBook {
         counts
     }
 
-    fn add_first(&mut self, account: AccountId, id: ClientOrderId, ahead_until: Millis) {
+    fn add_first(&mut self, account: AccountId, id: ClientOrderId, [made, now]: [Millis; 2]) {
         let CountsRow { firsts, .. } = self.count(account, |it| {
             (it.given, it.firsts) = (it.given + 1, it.firsts + 1);
-            it.ahead_until = it.ahead_until.max(ahead_until);
+            it.ahead.note(made, now);
         });
         self.firsts.set((Letter, (account, firsts)), Some(FirstRow(id)));
         if firsts > NAMES_KEPT {
@@ -179,7 +178,7 @@ impl NameBook {
         Names {
             first: firsts.take_while(|_| from == 0).map(|it| it.1.0).collect(),
             later: laters.by_ref().take(OPEN_PAGE_MAX as usize).map(|it| it.1.name).collect(),
-            ahead_until: self.counts_of(account).ahead_until,
+            ahead: self.counts_of(account).ahead,
             next: laters.next().map(|it| it.0),
         }
     }

@@ -17,6 +17,11 @@ impl Position {
         Self { update, place: Self::LAST }
     }
 
+    /// The last update that it stands for all of.
+    pub fn last_whole(self) -> UpdateSeq {
+        UpdateSeq(self.update.0.saturating_sub(u64::from(self.place != Self::LAST)))
+    }
+
     /// It is also the `ExecID` of the event's report.
     pub fn write(self, account: AccountId, text: &mut String) {
         let mut digits = itoa::Buffer::new();

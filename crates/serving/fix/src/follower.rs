@@ -10,7 +10,8 @@ use crate::{cursor::Position, known::Known, markets::Markets, past, reports, tag
 use kestrel_types::client_wire::{FromGateway, Goodbye, ToGateway};
 use kestrel_types::{
     AccountId, BlockHead, BlockId, BlockNumber, ClientOrderId, Event, GivenName, Lane, Lots,
-    MarketId, OrderFate, OrderStep, OrderStory, Orders, PAGE_MAX, Query, RequestId, Update, frame,
+    MarketId, OrderFate, OrderStep, OrderStory, Orders, PAGE_MAX, Query, RequestId, Update,
+    UpdateSeq, frame,
 };
 use std::collections::{HashSet, VecDeque};
 use std::task::{Context, Poll};
@@ -63,6 +64,8 @@ pub struct Follower {
     pub steps: VecDeque<Step>,
     /// The last event that the client has been told of, on this connection or an earlier one.
     pub told: Position,
+    /// The last update of which it had been told all before this connection.
+    pub resumed_from: UpdateSeq,
     /// What the venue has just said that an order has traded, before it removes that order.
     filled: Option<Lots>,
 }
@@ -75,7 +78,7 @@ impl Follower {
         orders: KnownOrders,
     ) -> Self {
         let (is_welcome, is_shut_out, frames, steps, filled) = Default::default();
-        let questions = Questions::default();
+        let (questions, resumed_from) = (Questions::default(), told.last_whole());
         Self {
             account,
             line,
@@ -86,6 +89,7 @@ impl Follower {
             orders,
             steps,
             told,
+            resumed_from,
             filled,
         }
     }

@@ -17,6 +17,8 @@ pub struct Known {
     pub alias: Option<Box<str>>,
     /// Whether a replace of it that was sent again has run on this connection.
     pub is_redone: bool,
+    /// Whether its last replace has been sent again on this connection.
+    pub is_last_resent: bool,
     /// The block as of which it was read, unless the stream has told of it since.
     read_at: Option<BlockId>,
 }
@@ -28,7 +30,7 @@ impl Known {
         let size = if stated == Lots::WHOLE_POSITION { story.lots } else { stated.max(story.lots) };
         story.stated = Some((time, size));
         let traded = (size == story.lots).then_some(0);
-        Self { story, traded, alias: None, is_redone: false, read_at }
+        Self { story, traded, alias: None, is_redone: false, is_last_resent: false, read_at }
     }
 
     /// Takes from the archive's story of a live order what the state does not keep.
@@ -65,23 +67,37 @@ pub struct Alias {
     pub update: UpdateSeq,
 }
 
+/// Each once, although a resumed stream tells again those that the logon has read.
+#[derive(Default)]
+struct LastNames {
+    all: HashSet<ClientOrderId>,
+    in_turn: VecDeque<ClientOrderId>,
+}
+
+impl LastNames {
+    /// Gives the one that makes room for it. A logon may bring [`KEPT`] from the state, and as many from the archive.
+    fn add(&mut self, name: ClientOrderId) -> Option<ClientOrderId> {
+        self.in_turn.extend(self.all.insert(name).then_some(name));
+        let oldest = self.in_turn.pop_front_if(|_| self.all.len() > 2 * KEPT)?;
+        self.all.take(&oldest)
+    }
+}
+
 #[derive(Default)]
 pub struct KnownOrders {
     /// Boxed, since over half of a table can be empty.
     orders: HashMap<ClientOrderId, Box<Known>>,
     ended: VecDeque<ClientOrderId>,
-    /// The first names of the last orders, however long ago they ended, and the same by age.
-    taken: HashSet<ClientOrderId>,
-    taken_in_turn: VecDeque<ClientOrderId>,
+    /// The first names of the last orders, however long ago they ended.
+    taken: LastNames,
     /// By the id that each would give an order.
     aliases: HashMap<ClientOrderId, Alias>,
     /// The last of those that are no order's [alias](Known::alias) any more.
-    former_aliases: VecDeque<ClientOrderId>,
+    former_aliases: LastNames,
     /// The aliases at the stream's start, of the orders that had ended by the logon.
     inherited: HashMap<ClientOrderId, Box<str>>,
     earlier_fills: EarlierFills,
-    /// See [`Names::ahead_until`].
-    pub ahead_until: Millis,
+    pub ahead: TimesAhead,
 }
 
 impl KnownOrders {
@@ -92,16 +108,18 @@ impl KnownOrders {
         earlier_fills: EarlierFills,
         after: UpdateSeq,
     ) -> Self {
-        let mut this = Self { ahead_until: names.ahead_until, earlier_fills, ..Self::default() };
+        let mut this = Self { ahead: names.ahead, earlier_fills, ..Self::default() };
         names.first.into_iter().for_each(|id| this.note_taken(id));
+        let mut laters = Vec::new();
         for LaterName { order, name, update } in names.later {
             this.aliases.insert(name.id, Alias { order, update });
-            this.former_aliases.push_back(name.id);
+            laters.push(name.id);
             if update <= after {
                 this.inherited.insert(order, names::spelled(name.id, Some(name.tag)).into());
             }
         }
         live.into_iter().for_each(|it| this.put(it));
+        laters.into_iter().for_each(|name| this.age_alias(name));
         this
     }
 
@@ -120,7 +138,7 @@ impl KnownOrders {
 
     /// Whether one of the last orders had this first name. That may have been rejected.
     pub fn was_taken(&self, name: ClientOrderId) -> bool {
-        self.taken.contains(&name)
+        self.taken.all.contains(&name)
     }
 
     pub fn count(&self) -> usize {
@@ -199,12 +217,8 @@ impl KnownOrders {
     }
 
     fn note_taken(&mut self, name: ClientOrderId) {
-        if names::is_given(name) && self.taken.insert(name) {
-            self.taken_in_turn.push_back(name);
-        }
-        // A logon may bring so many from the state, and as many from the archive.
-        if self.taken_in_turn.len() > 2 * KEPT {
-            self.taken_in_turn.pop_front().map(|it| self.taken.remove(&it));
+        if names::is_given(name) {
+            self.taken.add(name);
         }
     }
 
@@ -220,11 +234,11 @@ impl KnownOrders {
     }
 
     fn forget_alias(&mut self, alias: Option<Box<str>>) {
-        let Some(name) = alias.and_then(|it| names::id_of(&it)) else { return };
-        self.former_aliases.push_back(name);
-        if self.former_aliases.len() > 2 * KEPT
-            && let Some(oldest) = self.former_aliases.pop_front()
-        {
+        alias.and_then(|it| names::id_of(&it)).inspect(|name| self.age_alias(*name));
+    }
+
+    fn age_alias(&mut self, name: ClientOrderId) {
+        if let Some(oldest) = self.former_aliases.add(name) {
             let present = self.behind(oldest).and_then(|it| self.get(it.order)?.alias.as_deref());
             if present.and_then(names::id_of) != Some(oldest) {
                 self.aliases.remove(&oldest);

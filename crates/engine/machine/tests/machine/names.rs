@@ -77,8 +77,35 @@ fn the_last_names_and_that_of_each_live_order_are_kept_and_survive_a_checkpoint(
 fn the_latest_time_of_making_that_lay_ahead_is_kept() {
     let (mut venue, ahead) = (Venue::new(1), START + Millis(7_200_000));
     venue.send(ALICE, place(1, START + CLOCK_SKEW_MAX));
-    assert_eq!(names(&mut venue).ahead_until, Millis::ZERO);
-    venue.send(ALICE, place(2, ahead));
-    venue.send(ALICE, place(3, ahead - Millis(1)));
-    assert_eq!(names(&mut venue).ahead_until, ahead);
+    assert!(!names(&mut venue).ahead.may_have(START));
+    let wrong_year = START + Millis(1 << 40);
+    for (id, made) in [(2, ahead), (3, ahead - Millis(1)), (4, wrong_year)] {
+        venue.send(ALICE, place(id, made));
+    }
+    let kept = names(&mut venue).ahead;
+    let times = [ahead, ahead + Millis(1), wrong_year];
+    assert_eq!(times.map(|it| kept.may_have(it)), [true, false, true]);
+}
+
+/// Each session checks names against its own stream, which may not have told it yet.
+#[test]
+#[should_panic(expected = "it runs once")]
+fn known_an_order_that_two_sessions_send_at_once_runs_twice() {
+    let mut venue = Venue::new(2);
+    venue.send(BOB, [limit(1, Side::Sell, MARK - 1, 20)]);
+    venue.send(ALICE, place(1, START));
+    assert!(rejection(&venue.send(ALICE, place(1, START))).is_some(), "it runs once");
+}
+
+#[test]
+#[should_panic(expected = "a resume may need it")]
+fn known_an_ended_orders_last_name_is_lost_to_a_resume_from_long_before() {
+    let mut venue = Venue::new(1);
+    venue.send(ALICE, place(1, START));
+    venue.send(ALICE, replace(1, 2, 9));
+    venue.send(ALICE, [Op::cancel(ClientOrderId(1))]);
+    for id in 100..100 + NAMES_KEPT {
+        venue.send(ALICE, place(id, START));
+    }
+    assert_eq!(later(&mut venue), [(1, 2)], "a resume may need it");
 }

@@ -27,6 +27,8 @@ pub enum Denial {
     Gone,
     #[error("it has not run now, but the archive is too short to tell whether it ran before")]
     TooOld,
+    #[error("it may be older than the order's last replace; send it afresh if you still want it")]
+    Overtaken,
     #[error("a mass quote that may have run is not run again; send your quotes afresh")]
     QuoteAgain,
 }

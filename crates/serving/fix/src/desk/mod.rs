@@ -226,10 +226,10 @@ impl Desk {
         let (fate, is_pending) =
             (follower.orders.get(id).map(|it| it.story.fate), self.names.contains_key(&name.id));
         // It cannot be one of the orders that the archive has dropped if it was made after all of those.
-        let (now, ahead_until) = (office.link.now.wall, &mut follower.orders.ahead_until);
+        let (now, ahead) = (office.link.now.wall, &mut follower.orders.ahead);
         let is_ahead = made > now + CLOCK_SKEW_MAX;
         let is_new = |since: Millis| {
-            made.0.saturating_sub(CLOCK_SKEW_MAX.0) >= since.0 && made > *ahead_until && !is_ahead
+            made.0.saturating_sub(CLOCK_SKEW_MAX.0) >= since.0 && !ahead.may_have(made) && !is_ahead
         };
         if is_again && (fate.is_some() || is_pending) {
             return self.tell_status(message, office);
@@ -237,9 +237,8 @@ impl Desk {
             return Ok(Plan::Deny(Denial::TooOld));
         } else if is_pending || fate.map_or(was_taken, |it| !it.is_refusal() || id != name.id) {
             return Ok(Plan::Deny(Denial::Duplicate));
-        } else if is_ahead {
-            *ahead_until = made.max(*ahead_until);
         }
+        ahead.note(made, now);
         let place = Op::Place { order, extras: Some(extras.into()) };
         Ok(Plan::Run(Kind::New(order, extras), office.named(place, Naming::First(made))))
     }
@@ -302,6 +301,9 @@ impl Desk {
         let has_run = orders.behind(name.id).is_some_and(|it| !is_undone(&it));
         let is_cancel = message.text(MSG_TYPE)? == "F";
         if self.names.contains_key(&name.id) || has_run && !(is_again && is_cancel) {
+            if let Some(order) = office.follower.orders.get_mut(id).filter(|_| is_again) {
+                order.is_last_resent |= order.alias.as_deref() == message.find(CL_ORD_ID);
+            }
             return if is_again {
                 self.tell_status(message, office)
             } else {
@@ -329,10 +331,26 @@ impl Desk {
             _ => None,
         };
         let Some(old) = old else { return Ok(Plan::Deny(Denial::Gone)) };
+        if is_again && self.may_be_overtaken(message, id, office.follower) {
+            return Ok(Plan::Deny(Denial::Overtaken));
+        }
         check_unchanged(message, old, (new, extras.trigger), office.markets.named_in(message)?)?;
         office.follower.orders.get_mut(id).into_iter().for_each(|it| it.is_redone |= is_again);
         let (order, price, lots) = (OrderRef::Id(id), new.price, new.lots.in_all());
         Ok(Plan::Run(kind, office.named(Op::Replace { order, price, lots }, naming)))
+    }
+
+    /// Whether a replace that is sent again, and has not run, may be older than the one that ran last. A rejection
+    /// is not replayed, so its client cannot know.
+    fn may_be_overtaken(&self, replace: &Message, id: ClientOrderId, follower: &Follower) -> bool {
+        let Some(order) = follower.orders.get(id) else { return false };
+        let last = order.alias.as_deref().and_then(names::id_of);
+        let unread = follower.resumed_from.0 + 1..=self.terms.fenced_at.0;
+        let was_unread = |it: Alias| unread.contains(&it.update.0);
+        let former = replace.find(ORIG_CL_ORD_ID).and_then(names::id_of);
+        let follows = former == last || former.is_some_and(|it| self.names.contains_key(&it));
+        last.and_then(|it| follower.orders.behind(it)).is_some_and(was_unread)
+            && !(follows || order.is_last_resent || order.is_redone)
     }
 
     fn plan_quotes(

@@ -59,12 +59,13 @@ pub async fn behind_fence<T, F: Future<Output = Result<T, QueryError>>>(
     let (_, remembered) = ask!(handle, block, query, Reply::Sessions)?;
     let earlier = earlier_sessions(&remembered, name, last).ok_or_else(stale)?;
     // The new lease comes first, so that the quotes are never without one.
-    let mut fence = own.renew(&lease).await?;
-    if !earlier.is_empty() {
+    let mut fence = own.renew(&lease).await;
+    // If the account has no room for both, the old one has to make way.
+    if !earlier.is_empty() && matches!(fence, Ok(_) | Err(Failure::Rejected(Reject::TableFull))) {
         try_join_all(earlier.into_iter().map(|session| end(handle, key, session))).await?;
-        fence = own.renew(&lease).await?;
+        fence = own.renew(&lease).await;
     }
-    let Ack { head, update } = fence;
+    let Ack { head, update } = fence?;
     let read = own.keep_lease(&lease, rest(head.id)).await?;
     own.may_hold_lease = false;
     Ok((read, Terms { fence: own.last, fenced_at: update.head.seq, lease, salt }))
@@ -97,7 +98,7 @@ async fn run(handle: &impl Venue, id: (KeyInfo, SessionId, u64), op: Op) -> Resu
         other => Failure::Venue(other.to_string()),
     })?;
     match &ack.update.events[..] {
-        [Event::Rejected { reason, .. }, ..] => Err(Failure::Venue(reason.to_string())),
+        [Event::Rejected { reason, .. }, ..] => Err(Failure::Rejected(*reason)),
         _ => Ok(ack),
     }
 }

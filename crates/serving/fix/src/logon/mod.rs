@@ -47,6 +47,8 @@ pub enum Failure {
     UnknownKey,
     #[error("the venue cannot take the logon now: {0}")]
     Venue(String),
+    #[error("the venue cannot take the logon now: {0}")]
+    Rejected(kestrel_types::Reject),
 }
 
 impl From<Flaw> for Failure {

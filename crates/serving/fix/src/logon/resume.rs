@@ -78,7 +78,7 @@ async fn resume(
     if let Some(query) = last.query(Stream::Account(past.account)) {
         last.check(past.handle.query(past.at_least, query).await)?;
     }
-    let whole = told.update.0.saturating_sub(u64::from(told.place != Position::LAST));
+    let whole = told.last_whole().0;
     let next = past.block_after(whole).await?;
     let after = match next {
         Some(block) => first_where(whole, |after| past.is_in(block, after)).await?,

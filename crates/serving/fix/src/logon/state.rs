@@ -121,7 +121,7 @@ impl<V: Venue> Reader<'_, V> {
             let (head, page) = ask!(self.handle, at_least, query, Reply::Names)?;
             all.first.extend(page.first);
             all.later.extend(page.later);
-            (all.ahead_until, all.next, at_least) = (page.ahead_until, page.next, head.id);
+            (all.ahead, all.next, at_least) = (page.ahead, page.next, head.id);
         }
         Ok(all)
     }

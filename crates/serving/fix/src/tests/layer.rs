@@ -312,3 +312,17 @@ fn a_message_is_not_too_old_for_the_time_that_it_has_waited_in_the_gateway() {
     rig.send("D", &bid("b"));
     assert_eq!(rig.heard(&REJECT), ["3 52 10", "5 - -"]);
 }
+
+/// Each finds the gateway's socket empty, as a slow link or a proxy makes it.
+#[test]
+#[should_panic(expected = "its client has hung")]
+fn known_a_backlog_that_trickles_in_renews_a_lease() {
+    let mut rig = Rig::trading(Some(Lease { within: Millis(4_000), markets: Vec::new() }));
+    for _ in 0..60 {
+        rig.requests();
+        rig.session.link.pulse.hear(rig.session.link.now.instant);
+        rig.send("0", "");
+        rig.pass(1_000);
+    }
+    assert_eq!(rig.requests(), [], "its client has hung");
+}

@@ -98,9 +98,12 @@ fn a_time_that_is_or_was_ahead_proves_no_resent_order_new() {
         (&in_local_time, Millis::ZERO, AGED, false),
         (&in_local_time, Millis::ZERO, None, true),
         (&bid("a"), WALL, AGED, false),
+        (&bid("a"), WALL + Millis(1 << 40), AGED, true),
         (&bid("a"), WALL - Millis(1), AGED, true),
     ] {
-        let mut rig = resumed(Vec::new(), Names { ahead_until, ..Names::default() });
+        let mut names = Names::default();
+        names.ahead.note(ahead_until, WALL - Millis(7_200_000));
+        let mut rig = resumed(Vec::new(), names);
         rig.send("D", &format!("97=Y|{fields}"));
         let question = search_for(&mut rig, &["a"]);
         rig.tell_stories(question, vec![None], since);
@@ -226,4 +229,33 @@ fn the_end_of_the_line_for_queries_ends_no_session() {
     let question = search_for(&mut rig, &["a"]);
     rig.tell_stories(question, vec![None], None);
     assert_eq!(rig.heard(&ANSWER), ["a I 8 5"]);
+}
+
+#[test]
+fn a_resent_replace_is_refused_if_it_may_be_older_than_one_that_the_resume_has_told() {
+    let again = |name, former| format!("97=Y|41={former}|{}", bid(name));
+    for (resends, runs) in [
+        (vec![again("x", "a")], 0),
+        (vec![again("x", "b")], 1),
+        (vec![again("b", "a"), again("x", "a"), again("y", "a")], 2),
+    ] {
+        let terms = Terms { fence: FENCE, fenced_at: UpdateSeq(2), lease: None, salt: 0 };
+        let mut rig = Rig::new(Some(terms), UpdateSeq(0), Position::end_of(UpdateSeq(0)));
+        rig.update((OWN, 1), None, vec![placed("a")]);
+        rig.update((OWN, 1), None, replaced("a", "b"));
+        rig.messages();
+        resends.iter().for_each(|it| rig.send("G", it));
+        assert_eq!(rig.requests().len(), runs);
+        assert_eq!(rig.heard(&[MSG_TYPE]).contains(&"9".into()), runs == 0);
+    }
+}
+
+#[test]
+fn a_replay_pushes_none_of_the_last_replaces_names_out() {
+    let later = (1_500..3_500).map(|it: u64| later("a", &it.to_string(), 11 + it)).collect();
+    let mut rig = resumed(vec![live("a")], Names { later, ..Names::default() });
+    (0..3_500).for_each(|it| rig.update((OWN, 6), None, replaced("a", &it.to_string())));
+    rig.messages();
+    rig.send("D", &bid("2500"));
+    assert_eq!((rig.heard(&[ORD_REJ_REASON]), rig.requests()), (vec!["6".into()], vec![]));
 }

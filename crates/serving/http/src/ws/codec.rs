@@ -208,6 +208,12 @@ impl Codec for WebSocket {
                 }
                 Ok(_) => continue,
             };
+            if let Incoming::End(_) = next {
+                // Nobody will read the answers to its reads, and its lease ends only behind them.
+                self.ahead
+                    .retain(|it| matches!(it, Incoming::Text(it, _) if it.contains("action")));
+                self.ahead_bytes = self.ahead.iter().map(Incoming::bytes).sum();
+            }
             self.ahead_bytes += next.bytes();
             self.ahead.push_back(next);
             self.take_next();

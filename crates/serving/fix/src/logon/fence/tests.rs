@@ -11,6 +11,7 @@ struct State {
     floor: SessionId,
     sessions: BTreeMap<SessionId, u64>,
     leases: BTreeSet<SessionId>,
+    has_room_for_one_lease: bool,
     requests: u64,
     /// The answer to the request with this count is lost.
     lost: u64,
@@ -41,11 +42,19 @@ impl Venue for Small {
             }
             state.sessions.insert(session, seq);
             state.requests += 1;
-            match op {
-                Op::CancelOnDisconnect(Some(_)) => state.leases.insert(session),
-                _ => state.leases.remove(&session),
+            let is_full =
+                state.has_room_for_one_lease && state.leases.iter().any(|it| *it != session);
+            let result = match op {
+                Op::Cancel(name) => Event::Gone(name),
+                Op::CancelOnDisconnect(Some(_)) if is_full => {
+                    Event::Rejected { client_id: None, reason: Reject::TableFull }
+                }
+                _ => {
+                    state.leases.remove(&session);
+                    state.leases.extend((op != Op::CancelOnDisconnect(None)).then_some(session));
+                    Event::Done
+                }
             };
-            let result = if let Op::Cancel(name) = op { Event::Gone(name) } else { Event::Done };
             let head =
                 UpdateHead { account: key.account, seq: UpdateSeq(state.requests), answer: None };
             let update = Update { head, events: [result].into_iter().collect() };
@@ -138,4 +147,12 @@ async fn a_logon_that_fails_is_in_doubt_or_is_given_up_leaves_no_lease() {
         assert_eq!(venue.0.lock().leases.len(), 1);
     }
     assert!(venue.0.lock().leases.is_empty());
+}
+
+#[tokio::test]
+async fn a_logon_takes_its_predecessors_place_among_the_leases() {
+    let venue = Small(State { has_room_for_one_lease: true, ..State::default() }.into());
+    venue.log_on(NOW, ready(Ok(()))).await.unwrap();
+    let last = venue.log_on(NOW + Millis(1), ready(Ok(()))).await.unwrap();
+    assert!(venue.0.lock().leases.iter().eq([&last.session]));
 }
