@@ -156,3 +156,12 @@ async fn a_logon_takes_its_predecessors_place_among_the_leases() {
     let last = venue.log_on(NOW + Millis(1), ready(Ok(()))).await.unwrap();
     assert!(venue.0.lock().leases.iter().eq([&last.session]));
 }
+
+/// Nothing then tells its logon from a copy of one that the key has forgotten.
+#[tokio::test]
+#[should_panic(expected = "its clock is within what is allowed")]
+async fn known_a_slow_clock_cannot_log_on_while_its_key_opens_many_sessions() {
+    let venue = Small(State { floor: SessionId::at(NOW, 0), ..State::default() }.into());
+    let logon = venue.log_on(NOW - Millis(20_000), ready(Ok(()))).await;
+    assert!(logon.is_some(), "its clock is within what is allowed");
+}
