@@ -27,6 +27,8 @@ const GRACE: Duration = Duration::from_secs(5);
 const GRACE_WINDOWS: u64 = 4;
 /// Under overload, a new leader is sent the queue this many times as fast as that was admitted.
 const RESEND_PACE: u32 = 4;
+/// Older requests go at once, so that no new one waits for over a third of this.
+const RESENT_AGE_MAX: Duration = Duration::from_millis(2_400);
 /// The longest time between two of a shard's turns.
 const RESEND_STEP: Duration = Duration::from_millis(20);
 /// A shard that has not been ticked for this long was frozen. Its backlog gets the same grace.
@@ -84,10 +86,12 @@ pub(super) struct Admission {
     grace_window: u64,
     /// Whether there were refusals or a flood when the last leader was last heard.
     was_overloaded: bool,
+    led_at: Duration,
     /// When the leader changed under overload, and when the oldest request had then been admitted.
     resending: Option<(Duration, Duration)>,
     /// Since when the leader's lag has been [`QUEUE`] or more.
     lags_since: Option<Duration>,
+    has_any_lag_since: Option<Duration>,
     ticked_at: Option<Duration>,
     woke_at: Option<Duration>,
 }
@@ -121,7 +125,7 @@ impl Admission {
 
     /// Notes that there has been a leader until now. Its lag tells nothing, since refusing keeps that short.
     pub fn was_led(&mut self, now: Duration) {
-        self.was_overloaded = self.is_overloaded(now);
+        (self.was_overloaded, self.led_at) = (self.is_overloaded(now), now);
     }
 
     fn is_overloaded(&self, now: Duration) -> bool {
@@ -131,12 +135,15 @@ impl Admission {
     /// Takes the lag that the leader reports from now on.
     pub fn leader_lags(&mut self, now: Duration, lag: Duration) {
         self.lags_since = (lag >= QUEUE).then(|| self.lags_since.unwrap_or(now));
+        self.has_any_lag_since = (!lag.is_zero()).then(|| self.has_any_lag_since.unwrap_or(now));
     }
 
     /// Takes the time at which the oldest request in flight was admitted.
     pub fn leader_changed(&mut self, settings: &Settings, now: Duration, oldest: Duration) {
         self.least_wait = None;
-        self.resending = self.was_overloaded.then_some((now, oldest));
+        // After an outage nothing is young, and cancels must not wait.
+        let is_paced = self.was_overloaded && now < self.led_at + STRAIN;
+        self.resending = is_paced.then_some((now, oldest.max(now.saturating_sub(RESENT_AGE_MAX))));
         // A wider window would let the whole flood in.
         if self.was_overloaded {
             return;
@@ -233,7 +240,10 @@ impl Admission {
         }
         let grace = if now < self.grace_end { self.grace_window } else { 0 };
         let has_woken = self.woke_at(now).is_some_and(|at| now < at + GRACE);
-        let window = grace.max(match (has_woken, is_strained) {
+        // Answers that are slow without any queue, as on slow disks, would only get fewer with a smaller window.
+        let has_queue =
+            now < self.flood_end || self.has_any_lag_since.is_some_and(|at| now >= at + TENTH);
+        let window = grace.max(match (has_woken, is_strained && has_queue) {
             (true, _) => GRACE_WINDOWS * self.usual_window(settings),
             (_, true) => self.strained_window(settings),
             _ => self.usual_window(settings),

@@ -183,3 +183,37 @@ fn a_gateway_that_pauses_under_overload_does_not_widen_the_window() {
         rig.now += std::time::Duration::from_millis(800);
     }
 }
+
+#[test]
+fn an_outage_that_began_under_overload_holds_up_nothing_after_it() {
+    let (mut rig, user) = stuck();
+    (0..100).for_each(|_| _ = rig.users[user].session.submit(&vec![order(); 100], None, ()));
+    rig.run_ms(100);
+    rig.elect(None);
+    rig.run_ms(9_000);
+    rig.capacity = usize::MAX;
+    rig.elect(Some(NODES[1]));
+    rig.run_ms(50);
+    let seq = rig.submit(user, Op::CancelAll { market: None });
+    rig.run_ms(300);
+    assert!(matches!(rig.users[user].fates().get(&seq), Some(Fate::Acknowledged(..))));
+}
+
+/// As on slow disks: every request takes 0.9 s, however many there are.
+#[test]
+fn refusals_do_not_keep_themselves_going_while_answers_are_slow_without_a_queue() {
+    let mut rig = Rig::new(1, Settings { window_ops_min: 2_000, ..Settings::default() });
+    rig.activate(Rules::NEWEST);
+    let user = rig.log_on(2, 0, Updates::AnswersOnly);
+    let (mut sent, mut due) = (Vec::new(), std::collections::VecDeque::from([0; 90]));
+    for step in 0..1_200 {
+        sent.extend((0..if step == 200 { 1_500 } else { 15 }).map(|_| rig.submit(user, order())));
+        rig.capacity = due.pop_front().unwrap();
+        rig.run_ms(10);
+        due.push_back(rig.venue.queue.len() - due.iter().sum::<usize>());
+    }
+    let fates = rig.users[user].fates();
+    let is_refused = |seq: &u64| matches!(fates.get(seq), Some(Fate::Refused(_)));
+    assert!(sent.iter().any(is_refused), "the burst is too much");
+    assert!(!sent[sent.len() / 2..].iter().any(is_refused));
+}
