@@ -34,10 +34,15 @@ The count of tries goes from leader to leader, and ends once a successor's links
 
 ## What failed
 
-**A hand-over on a narrow link timed out** while the log was still under way. It now waits for that, for a second. Then it tells the follower with the longest log to stand without it, if that one can win without the leader's vote. Gateways resend the rest.
+**One gateway's bad uplink passed for the leader's.** A tester showed that it moved the lead at every burst, past an operator's hold, and used up the tries, so that a capped third leader stayed.
+The excuse also covered plain distance, and left the lead in a far site. Now what all gateways meet counts at once, and what only some do counts after 30 s, with tries of its own. Distance is never excused.
+A venue with one gateway still cannot tell the two apart.
+
+**A hand-over on a narrow link timed out** while the log was still under way. It now waits for that. If after a second the rest would take three more, it tells the successor to stand without it, if that one can win without the leader's vote. Gateways resend the rest.
+If only another voter could, the try ends. The simulator's ordeal found one that waited for ever.
 
 **Stepping down when nothing arrives caused elections under congestion.** In the simulator a program's code needs over 2 s on every link. Followers now say when part of a long message has come.
-The next leader then stepped down behind the old one's queue, so they also say when an earlier term's entries come.
+The next leader then stepped down behind the old one's queue, so they also say when an earlier term's entries come. Empty appends can fill such a link for seconds too, so those count while none fails to fit.
 
 **The two hand-overs doubled the longest wait.** Three sites lost 3% of their packets, under twice the load that they carry. These are single runs of the dev profile on a very busy machine.
 
@@ -53,3 +58,4 @@ The next leader then stepped down behind the old one's queue, so they also say w
 We took the hand-overs themselves for the cause. But the gateways kept 2 to 6 s of queue under any leader, and a hand-over sends that twice. A trace of their windows showed why.
 Refusals shortened the queue, the flood counted as over, and the floor went back to 20,000 operations a thread. And a lossy link delivers in bursts, whose best fifth of a second was worth a whole one.
 With that mended, the waits still doubled at each hand-over, although the oldest requests go first. They do so within one thread. Each thread sent its whole queue at once, so the last one's oldest waited behind the others' newest.
+Our first pacing replayed a whole outage too, so a gateway sat on new requests for a third of its length. It now covers 2.4 s at most, and no outage.

@@ -22,4 +22,4 @@ Every replica counts an outage from the last block that it saw commit. What wait
 
 ## Cost
 
-While a majority's syncs take over 700 ms, orders wait up to 250 ms after each commit.
+None. Our first version took steadily slow disks for one outage after another, so a leader now allows four of its usual commits.

@@ -21,6 +21,8 @@ use std::time::Duration;
 const DISKS_SLACK: Duration = Duration::from_secs(1);
 /// How long a handover waits for a majority to receive what is under way.
 const DRAIN_MAX: Duration = Duration::from_secs(1);
+/// It waits on if the rest will take less than this.
+const HOPELESS: Duration = Duration::from_secs(3);
 /// The appends' worth of old entries in one read from disk.
 const READ_PIECES: u64 = 4;
 /// The heartbeats for which the commit index is remembered. They outlast any round trip.
@@ -46,6 +48,8 @@ struct Follower {
     received: u64,
     /// When it last got more of the log, lacked none, or waited for its disk or a full link.
     fed_at: Option<Duration>,
+    /// When an append last did not fit its log.
+    mismatched_at: Option<Duration>,
 }
 
 impl Follower {
@@ -158,6 +162,17 @@ impl Leading {
         {
             handover.until = now + handover.lasts;
             self.heard(clock, from, None);
+        }
+    }
+
+    /// A follower has answered an append. Even empty ones show that a full link is being worked off, unless others do
+    /// not fit because what came before them was lost.
+    pub fn heard_of_append(&mut self, now: Duration, from: NodeId, has_fitted: bool) {
+        let follower = self.followers.entry(from).or_default();
+        if !has_fitted {
+            follower.mismatched_at = Some(now);
+        } else if follower.mismatched_at.is_none_or(|at| now >= at + STALL) {
+            follower.fed_at = Some(now);
         }
     }
 
@@ -383,9 +398,17 @@ impl Leading {
             handover.until = now + handover.lasts;
         }
         // Gateways send again what the successor lacks, and its links may well be quicker.
-        if drains_until.is_some_and(|it| now >= it) && self.could_win(engine, handover.to, now) {
-            handover.drains_until = None;
-            engine.hand_over_now(handover.to);
+        // While entries keep coming, some voter would have more than the successor by the time that it is asked.
+        let is_hopeless = !self.pipe.drains_within(engine.store(), HOPELESS);
+        if drains_until.is_some_and(|it| now >= it) && is_hopeless {
+            let could_win = |id: &NodeId| self.could_win(engine, *id, now);
+            if could_win(&handover.to) {
+                handover.drains_until = None;
+                engine.hand_over_now(handover.to);
+            } else if engine.members().voters.iter().any(could_win) {
+                // That one's turn must come.
+                handover.until = now;
+            }
         }
         self.handover = Some(handover);
     }
@@ -397,8 +420,7 @@ impl Leading {
             **it != engine.id() && self.is_reachable(**it, now) && received(it) <= received(&id)
         };
         let members = engine.members();
-        self.is_reachable(id, now)
-            && members.voters.iter().filter(backs).count() >= members.majority()
+        backs(&&id) && members.voters.iter().filter(backs).count() >= members.majority()
     }
 
     pub fn tick(&mut self, engine: &mut Engine, clock: &AwakeClock, now: Now) {

@@ -260,6 +260,11 @@ impl Consensus {
             _ => 0,
         });
         let (follows, is_heartbeat) = (says.follows(), matches!(says, Says::Heartbeat { .. }));
+        if let Some(leading) = self.leading.as_mut().filter(|it| it.term == term)
+            && let Says::Appended(_) | Says::Mismatch { .. } = says
+        {
+            leading.heard_of_append(now, from, matches!(says, Says::Appended(_)));
+        }
         engine.receive(from, term, says, engine.is_leader() || self.election.is_loyal(now));
         if is_heartbeat && !engine.outbox.is_synced() {
             engine.tell_of_wait(from);
@@ -431,6 +436,11 @@ impl Consensus {
         self.leading.as_ref().is_none_or(|leading| {
             leading.sequencer.has_room(leading.pipe.room(self.clock.now, self.engine.store()))
         })
+    }
+
+    /// How long an entry usually takes to commit.
+    pub fn commit_time(&self) -> Duration {
+        self.election.commits.usual()
     }
 
     /// Whether this replica leads, and its log fills the links to a majority.

@@ -59,6 +59,12 @@ impl Pipe {
         self.delivered >= index
     }
 
+    /// Whether the rest of the log will arrive within this time, at the links' last rate.
+    pub fn drains_within(&self, store: &Store, time: Duration) -> bool {
+        let carried = self.delivered_bytes * time.as_millis() as u64 / MEASURED.as_millis() as u64;
+        store.bytes_after(self.delivered) <= carried
+    }
+
     /// Whether the links have been full of late.
     pub fn is_narrow(&self, now: Duration) -> bool {
         now < self.narrow_until

@@ -130,3 +130,19 @@ fn a_successor_that_froze_before_it_heard_deposes_nobody_when_it_thaws() {
     cluster.run(100);
     assert_eq!(cluster.leader(), Some(successor));
 }
+
+#[test]
+fn a_handover_that_a_trickling_link_holds_up_leaves_room_for_one_that_can_work() {
+    let mut cluster = Cluster::new(0);
+    let [leader, near, dead, narrow @ ..] = cluster.roles();
+    cluster.kill(dead);
+    cluster.narrow(&narrow, 1);
+    cluster.forward(leader, &[7; 60_000]);
+    cluster.run(30);
+    for to in [narrow[0], near] {
+        let now = cluster.now();
+        cluster.process(leader).consensus.hand_over(now, Some(NodeId(to))).unwrap();
+        cluster.run(1_100);
+    }
+    assert_eq!(cluster.status(near).leader, Some(NodeId(near)));
+}

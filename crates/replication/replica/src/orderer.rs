@@ -183,7 +183,8 @@ impl Orderer {
         let voters = &self.consensus.committed_position().membership.voters;
         self.admission.brake.tick(now.elapsed, voters);
         let committed = self.consensus.committed_position().cursor;
-        let holds = self.head_start.holds(now.elapsed, status.leads, committed.block);
+        let commit_time = self.consensus.commit_time();
+        let holds = self.head_start.holds(now.elapsed, status.leads, committed.block, commit_time);
         self.admission.hold(now.elapsed, holds, committed.rules, || {
             let recalled = self.consensus.recall_forwards().into_iter();
             recalled

@@ -35,11 +35,15 @@ impl Ordeal {
         }
         for &id in &cast[..if can_serve { minority } else { cast.len() }] {
             let to_all = cast.iter().map(|to| (Place::Replica(id), Place::Replica(*to)));
-            let (defect, paths) = if can_serve {
+            let (defect, mut paths) = if can_serve {
                 defects::draw(id, env)
             } else {
                 (Defect::LosesLog, to_all.collect())
             };
+            // The last release's links cannot pass on a gateway's word that the leader is hard to reach.
+            if cast.iter().any(|id| env.network.old_builds.contains(id)) {
+                paths.retain(|it| matches!(it, (Place::Replica(_), Place::Replica(_))));
+            }
             tracing::info!(?defect, ?paths, "half breaks");
             env.spoil(defect, paths, 2 * BOUND);
         }

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// A change of leader takes less, and gateways refuse nothing for so long.
 const OUTAGE_MIN: Duration = Duration::from_millis(700);
+/// Disks that are steadily slow cause no outage. A boundary can keep blocks so many commits apart.
+const COMMITS_PER_GAP: u32 = 4;
 /// Two blocks close in it, so the leases that have run out end too.
 const HEAD_START: Duration = Duration::from_millis(BLOCK_MS * 5 / 2);
 
@@ -23,8 +25,15 @@ pub(super) struct HeadStart {
 
 impl HeadStart {
     /// Whether orders must wait, if this replica leads. Call it whenever the orderer works.
-    pub fn holds(&mut self, now: Duration, leads: bool, committed: BlockNumber) -> bool {
-        let is_out = self.served_at.is_none_or(|at| now >= at + OUTAGE_MIN);
+    pub fn holds(
+        &mut self,
+        now: Duration,
+        leads: bool,
+        committed: BlockNumber,
+        commit_time: Duration,
+    ) -> bool {
+        let usual_gap = if leads { COMMITS_PER_GAP * commit_time } else { Duration::ZERO };
+        let is_out = self.served_at.is_none_or(|at| now >= at + OUTAGE_MIN.max(usual_gap));
         if is_out {
             self.outage_at = now;
         }
@@ -63,12 +72,20 @@ mod tests {
                     Duration::from_millis(now),
                     matches!(doing, Leads | LeadsInVain),
                     BlockNumber(block),
+                    Duration::from_millis(70),
                 )
         };
         for (doing, ms) in spells {
             (0..*ms).for_each(|_| _ = step(*doing));
         }
         (0..2_000).filter(|_| step(Leads)).count().next_multiple_of(10)
+    }
+
+    #[test]
+    fn steadily_slow_disks_give_no_head_start() {
+        let (mut head_start, ms) = (HeadStart::default(), Duration::from_millis);
+        let holds = |at: &u64| head_start.holds(ms(*at), true, BlockNumber(1 + at / 900), ms(450));
+        assert_eq!((0..9_000).filter(holds).count(), 250, "only the start does");
     }
 
     #[test]

@@ -7,7 +7,7 @@
 //! the leader's round trips counts as distance, and it is excused some of the rest. A hand-over has a cost too, so the
 //! leader stays until staying has cost clients as much.
 
-use super::tries::Probation;
+use super::tries::{Counts, LONE_PATIENCE, Probation};
 use super::wait::{Flaw, Wait, Work};
 use crate::stage::LinkId;
 use kestrel_types::{NodeId, RoundTrip, node_wire::Distances};
@@ -19,6 +19,8 @@ pub(super) const JUDGE_EVERY: Duration = Duration::from_millis(200);
 const GAIN_MIN: Duration = Duration::from_millis(10);
 /// What it must have saved in all, in verdicts in a row: as much as 15 ms for five seconds.
 const GAINS_MIN: Duration = Duration::from_millis(375);
+/// Ten seconds' worth of large gains.
+const GAINS_OVERDUE: Duration = Duration::from_millis(1_500);
 /// Each failed handover doubles that.
 const DOUBLINGS_MAX: u32 = 8;
 /// One hiccup shows in every verdict of the next second, so none counts for more than this, and it takes
@@ -55,7 +57,8 @@ pub(super) struct Better {
     pub flaw: Flaw,
     pub is_willing: bool,
     /// The [tries](super::tries) that would have led to it.
-    pub tries: u8,
+    pub tries: Counts,
+    pub is_overdue: bool,
 }
 
 impl Better {
@@ -95,7 +98,13 @@ pub(super) struct Placement {
     stays_until: Duration,
     /// Until then, requests may have been left on their links for want of execution.
     execution_binds_until: Duration,
-    probation: Probation,
+    shared: Probation,
+    lone: Probation,
+    /// From the leader to its peers.
+    pub round_trips: BTreeMap<NodeId, RoundTrip>,
+    pub fills_links: bool,
+    /// Whether orders queue on its links, as they did on those of the leaders before it.
+    pub has_spent_tries: bool,
     /// As of the last verdict.
     pub waits: BTreeMap<NodeId, Wait>,
 }
@@ -104,10 +113,29 @@ fn fresh<T: Copy>(now: Duration, report: Option<(Duration, T)>) -> Option<T> {
     report.filter(|(at, _)| now < *at + REPORT_LIFE).map(|(_, it)| it)
 }
 
+fn trip(gateway: &Distances, id: NodeId, part: fn(RoundTrip) -> Duration) -> Duration {
+    let trip = gateway.round_trips.iter().find(|it| it.0 == id);
+    trip.map_or(TIME_MAX, |it| part(it.1).min(TIME_MAX))
+}
+
+fn usual(trip: RoundTrip) -> Duration {
+    trip.usual
+}
+
+/// Queues come and go, so a round trip that varies much says little of the distance.
+fn steady(trip: RoundTrip) -> Duration {
+    trip.least.saturating_sub(trip.usual.saturating_sub(trip.least))
+}
+
+fn gain_min(present: Wait) -> Duration {
+    GAIN_MIN.max(present.way / 4)
+}
+
 impl Placement {
     /// For a leader that so many [tries](super::tries) have led to.
-    pub fn new(now: Duration, tries: u8) -> Self {
-        Self { stays_until: now + TENURE, probation: Probation::new(now, tries), ..Self::default() }
+    pub fn new(now: Duration, tries: Counts) -> Self {
+        let [shared, lone] = [tries.shared, tries.lone].map(|it| Probation::new(now, it));
+        Self { stays_until: now + TENURE, shared, lone, ..Self::default() }
     }
 
     /// Notes how long entries take to a majority beyond a round trip, and how long requests wait to be let in.
@@ -138,14 +166,13 @@ impl Placement {
         self.boundary_differs_until = now + Duration::from_millis(1_500);
     }
 
-    /// The mean round trip between a voter and the gateways by their traffic, and that to a majority. Without any
+    /// The mean round trip to the gateways by their traffic, and that to a majority. Without any
     /// gateway, no place is better than another.
-    fn way(&self, id: NodeId, part: fn(RoundTrip) -> Duration, to_majority: Duration) -> Duration {
+    fn way(&self, to_gateway: impl Fn(&Distances) -> Duration, to_majority: Duration) -> Duration {
         let (mut sum_us, mut weights) = (0, 0);
         for (_, gateway) in self.gateways.values() {
             let weight = u128::from(gateway.bytes_per_s) + 1;
-            let trip = gateway.round_trips.iter().find(|it| it.0 == id);
-            sum_us += weight * trip.map_or(TIME_MAX, |it| part(it.1).min(TIME_MAX)).as_micros();
+            sum_us += weight * to_gateway(gateway).as_micros();
             weights += weight;
         }
         sum_us.checked_div(weights).map_or(Duration::ZERO, |mean_us| {
@@ -153,17 +180,79 @@ impl Placement {
         })
     }
 
-    /// The leader's way, and what orders queue for on top of it.
-    fn own_links(&self, leader: NodeId, own: Fitness) -> (Duration, Duration) {
-        // Queues come and go, so a round trip that varies much says little of the distance.
-        let steady = |it: RoundTrip| it.least.saturating_sub(it.usual.saturating_sub(it.least));
-        let way = self.way(leader, steady, own.to_majority.least);
-        let usual = self.way(leader, |it| it.usual, own.to_majority.least);
+    /// How far a gateway is from the leader whatever its link there does: no further than by way of another replica.
+    fn distance(&self, gateway: &Distances, leader: NodeId) -> Duration {
+        let others = gateway.round_trips.iter();
+        let trips = others.filter_map(|(id, it)| Some(it.least + self.round_trips.get(id)?.least));
+        trips.fold(trip(gateway, leader, steady), Duration::min)
+    }
+
+    /// The leader's way and queues: by distance alone, with what all orders meet on top, and with what any do.
+    fn own_links(&self, leader: NodeId, to_majority: Duration) -> [(Duration, Duration); 3] {
+        let distance = self.way(|it| self.distance(it, leader), to_majority);
         let mean = |at: usize| {
             self.log_waits.iter().map(|it| it[at]).sum::<Duration>() / LOG_WAITS_KEPT as u32
         };
         let log = mean(0) + if mean(0) >= TRANSIT_MIN { mean(1) } else { Duration::ZERO };
-        (way, usual.saturating_sub(way) + log)
+        let [shared, any] = [true, false].map(|is_shared| {
+            let [way, usual] = [steady, usual].map(|part| {
+                let excess =
+                    |it: &_| trip(it, leader, part).saturating_sub(self.distance(it, leader));
+                match is_shared {
+                    true => {
+                        distance
+                            + self
+                                .gateways
+                                .values()
+                                .map(|it| excess(&it.1))
+                                .min()
+                                .unwrap_or_default()
+                    }
+                    false => self.way(|it| trip(it, leader, part), to_majority),
+                }
+            });
+            (way, usual.saturating_sub(way) + log)
+        });
+        [(distance, Duration::ZERO), shared, any]
+    }
+
+    /// The leader's wait, as far as that is held against it, and the tries that would lead to a successor.
+    fn present(&mut self, now: Duration, leader: NodeId, own: Fitness) -> (Wait, Counts) {
+        let followers = self.waits.iter().filter(|(id, _)| **id != leader).map(|(_, it)| *it);
+        let followers = Vec::from_iter(followers);
+        let links = self.own_links(leader, own.to_majority.least);
+        let waits = links.map(|(way, queues)| Wait { way, queues, ..self.waits[&leader] });
+        self.waits.insert(leader, waits[2]);
+        let [mut distance, shared, any] = waits.map(|it| it.excused(&followers));
+        let gain_min = gain_min(distance);
+        // Where the log fills a link that small messages share, their round trips include its queue.
+        let is_log_slow = self.log_waits.iter().any(|it| it[0] >= TRANSIT_MIN) || self.fills_links;
+        let is_shared = is_log_slow || shared.links() >= distance.links() + gain_min;
+        let is_lone = any.links() >= shared.links() + gain_min;
+        let counts = now >= self.execution_binds_until;
+        let blames_shared = self.shared.blames(now, is_shared, Duration::ZERO) && counts;
+        let blames_lone = self.lone.blames(now, is_lone, LONE_PATIENCE) && counts;
+        self.has_spent_tries = !blames_shared && self.shared.tries > 1 && shared.queues >= gain_min;
+        if is_log_slow {
+            let trips =
+                self.voters.keys().filter_map(|id| Some(self.fitness(now, *id)?.to_majority));
+            let least = trips.map(|it| it.usual).fold(own.to_majority.least, Duration::min);
+            distance.way = distance.way.saturating_sub(own.to_majority.least - least);
+        }
+        let tries = Counts {
+            shared: self.shared.tries.saturating_add(blames_shared.into()),
+            lone: self.lone.tries.saturating_add(blames_lone.into()),
+        };
+        (
+            if blames_lone {
+                any
+            } else if blames_shared {
+                shared
+            } else {
+                distance
+            },
+            tries,
+        )
     }
 
     fn work(&self, now: Duration, id: NodeId) -> Option<Duration> {
@@ -190,7 +279,7 @@ impl Placement {
         let waits = lags.iter().filter_map(|(&id, lag)| {
             let fitness = self.fitness(now, id)?;
             let wait = Wait {
-                way: self.way(id, |it| it.usual, fitness.to_majority.usual),
+                way: self.way(|it| trip(it, id, usual), fitness.to_majority.usual),
                 queues: Duration::ZERO,
                 pauses: 2 * fitness.pause.min(TIME_MAX),
                 work: own_work.map(|own| self.work(now, id).unwrap_or(own)).unwrap_or_default(),
@@ -201,21 +290,10 @@ impl Placement {
         let waits = waits.collect();
         let last_lag = std::mem::replace(&mut self.waits, waits).get(&leader).map(|it| it.lag);
         let Some(own) = self.fitness(now, leader) else { return Vec::new() };
-        let followers = self.waits.iter().filter(|(id, _)| **id != leader).map(|(_, it)| *it);
-        let followers = Vec::from_iter(followers);
-        let (way, queues) = self.own_links(leader, own);
-        let measured = Wait { way, queues, ..self.waits[&leader] };
-        self.waits.insert(leader, measured);
-        let mut present = measured.excused(&followers);
+        let (mut present, tries) = self.present(now, leader, own);
         // When all catch up at once, some follower is level a moment sooner.
-        let caught_up = last_lag.unwrap_or_default().saturating_sub(measured.lag);
+        let caught_up = last_lag.unwrap_or_default().saturating_sub(self.waits[&leader].lag);
         present.lag = present.lag.saturating_sub(caught_up);
-        let gain_min = GAIN_MIN.max(way / 4);
-        let best_way = followers.iter().map(|it| it.way).fold(way, Duration::min);
-        let is_excused = self.probation.excuses(now, present.links() >= best_way + gain_min);
-        if is_excused || now < self.execution_binds_until {
-            (present.way, present.queues) = (best_way, Duration::ZERO);
-        }
 
         let mut due = Vec::new();
         for (&id, voter) in self.voters.iter_mut().filter(|(id, _)| **id != leader) {
@@ -224,14 +302,14 @@ impl Placement {
                 continue;
             };
             let gain = present.total().saturating_sub(wait.total());
-            if gain < gain_min {
+            if gain < gain_min(present) {
                 continue;
             }
             voter.gains = gains + gain.min(GAIN_COUNTED_MAX + present.lag);
             if voter.gains >= GAINS_MIN * (1 << voter.offers) && now >= self.stays_until {
                 let (flaw, is_willing) = (present.flaw_beside(*wait), fitness.is_willing);
-                let tries = self.probation.tries().saturating_add(u8::from(flaw == Flaw::Far));
-                due.push(Better { id, gain, flaw, is_willing, tries });
+                let is_overdue = voter.gains >= GAINS_OVERDUE;
+                due.push(Better { id, gain, flaw, is_willing, is_overdue, tries });
             }
         }
         // A follower's word says nothing of its disk, so those that fail to take the lead take turns.

@@ -14,6 +14,8 @@ use std::{collections::BTreeMap, time::Duration};
 const GAIN_PAST_HOLD: Duration = Duration::from_millis(300);
 /// Requests that wait for this long before the log are held up by something.
 const HELD_UP: Duration = Duration::from_millis(50);
+const SPENT_TRIES: &str =
+    "orders queue on the leader's links, as they did on its predecessors'; check the network";
 const UNWILLING: &str = "that one is behind, or has lost the lead of late";
 
 /// Why a leader hands over, and how long its successor is to keep the lead.
@@ -151,9 +153,10 @@ impl Orderer {
         let (reason, hold) = (cause.describe(self.id), hold.unwrap_or_default());
         if let Some(to) = self.consensus.successor() {
             let mandate = Mandate { term: tenure.term + 1, reason, hold };
-            let count = if let Cause::Better(better) = cause { better.tries } else { 0 };
+            let counts =
+                if let Cause::Better(better) = cause { better.tries } else { <_>::default() };
             let were_links_full = self.consensus.fills_links();
-            let tries = Tries { term: mandate.term, count, were_links_full };
+            let tries = Tries { term: mandate.term, counts, were_links_full };
             world.to_peer(to, PeerMessage(Body::Tries(tries)));
             return world.to_peer(to, PeerMessage(Body::Mandate(mandate)));
         }
@@ -213,7 +216,7 @@ impl Orderer {
             if tries.were_links_full {
                 self.consensus.expect_full_links();
             }
-            let placement = Placement::new(now, tries.count);
+            let placement = Placement::new(now, tries.counts);
             let held_until = now.saturating_add(hold);
             Tenure { term, reason, held_until, placement, is_relieved_by_operator: false }
         });
@@ -225,6 +228,8 @@ impl Orderer {
         let Some(tenure) = &mut self.steering.tenure else { return };
         tenure.placement.hear_fitness(now, self.id, own);
         let delay = self.admission.delay(now);
+        tenure.placement.round_trips = self.steering.gauge.round_trips(now);
+        tenure.placement.fills_links = self.consensus.fills_links();
         let for_room = if self.consensus.fills_links() { delay } else { Duration::ZERO };
         tenure.placement.log_waits(self.consensus.log_transit(), for_room);
         if delay >= HELD_UP && self.admission.awaits_execution() {
@@ -240,7 +245,7 @@ impl Orderer {
         tracing::trace!(waits = ?tenure.placement.waits, "judged the voters");
         let (is_held, is_settling) = (now < tenure.held_until, committed.cursor.settling.is_some());
 
-        let mut stays = None;
+        let mut stays = tenure.placement.has_spent_tries.then(|| SPENT_TRIES.into());
         for better in due {
             let is_level = lags[&better.id].is_some_and(|lag| lag <= self.steering.level);
             let why = match better.flaw {
@@ -249,11 +254,11 @@ impl Orderer {
                 _ if is_held && better.gain < GAIN_PAST_HOLD => {
                     Some("an operator's hand-over holds the lead here")
                 }
-                // Its tries bring such a lead to rest.
-                Flaw::Far if is_level && better.gain >= GAIN_PAST_HOLD => None,
+                // Every voter may be resting.
+                Flaw::Far if is_level && better.is_overdue && better.gain >= GAIN_PAST_HOLD => None,
                 _ if !better.is_willing => Some(UNWILLING),
                 // A new leader would cut the window short.
-                _ if is_settling => return,
+                _ if is_settling && better.gain < GAIN_PAST_HOLD => return,
                 _ => None,
             };
             if why.is_none() && self.offer(now, better, world) {

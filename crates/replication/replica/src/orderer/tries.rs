@@ -1,8 +1,8 @@
-//! Tells a leader whose own links are bad from load that would fill any leader's.
+//! Tells a leader whose own links are bad from load, or from a gateway's link, that would be as bad under any.
 //!
 //! A follower's links carry little, so only leading shows what they can do. So another voter is tried, and if
-//! orders wait for its links too, a third, since two hosts may be broken. After that the load is the likely cause,
-//! and the lead rests. The count goes from each leader to its successor.
+//! orders wait for its links too, a third, since two hosts may be broken. After that the leaders are not the likely
+//! cause, and the lead rests. The counts go from each leader to its successor.
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -14,12 +14,23 @@ const STAYS: [Duration; 4] =
 const FILLING: Duration = Duration::from_secs(5);
 /// Once it has, it is over after this long without a wait.
 const RELIEF: Duration = Duration::from_secs(10);
+/// A gateway that alone has trouble most likely has a bad link of its own. So that must last this long.
+pub(super) const LONE_PATIENCE: Duration = Duration::from_secs(30);
 
-/// How many leaders in a row have made way because of their links, before the one of `term`.
+/// How many leaders in a row have made way because of their links.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Counts {
+    /// For those that all orders take.
+    pub shared: u8,
+    /// For those of only some gateways.
+    pub lone: u8,
+}
+
+/// What the leader of `term` is told by the one before it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tries {
     pub term: u64,
-    pub count: u8,
+    pub counts: Counts,
     /// Whether the log filled the last one's links to a majority.
     pub were_links_full: bool,
 }
@@ -27,28 +38,29 @@ pub(crate) struct Tries {
 /// Whether the tries that led to this leader have brought relief.
 #[derive(Default)]
 pub(super) struct Probation {
-    tries: u8,
+    /// Those that have brought none.
+    pub tries: u8,
     began_at: Duration,
     relieved_at: Duration,
+    sound_at: Duration,
 }
 
 impl Probation {
     pub fn new(now: Duration, tries: u8) -> Self {
-        Self { tries, began_at: now, relieved_at: now + FILLING }
+        Self { tries, began_at: now, relieved_at: now + FILLING, sound_at: now }
     }
 
-    /// The tries that have brought none.
-    pub fn tries(&self) -> u8 {
-        self.tries
-    }
-
-    /// Takes a verdict on the leader's links, and says whether that is set aside.
-    pub fn excuses(&mut self, now: Duration, are_links_worse: bool) -> bool {
+    /// Takes a verdict on the leader's links, and says whether they are bad and held against it.
+    pub fn blames(&mut self, now: Duration, are_bad: bool, patience: Duration) -> bool {
         if now >= self.relieved_at {
             self.tries = 0;
-        } else if are_links_worse {
+        } else if are_bad {
             self.relieved_at = now + RELIEF;
         }
-        now < self.began_at + STAYS[usize::from(self.tries).min(STAYS.len() - 1)]
+        if !are_bad {
+            self.sound_at = now;
+        }
+        let stay = STAYS[usize::from(self.tries).min(STAYS.len() - 1)];
+        are_bad && now >= (self.began_at + stay).max(self.sound_at + patience)
     }
 }

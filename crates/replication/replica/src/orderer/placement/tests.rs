@@ -30,7 +30,7 @@ struct Trial<F> {
 
 impl<F: Fn(u64, u64) -> Seen> Trial<F> {
     fn new(traffic: [u32; 2], seen: F) -> Self {
-        Self { placement: Placement::new(ms(0), 0), traffic, seen, now: ms(0) }
+        Self { placement: Placement::new(ms(0), Counts::default()), traffic, seen, now: ms(0) }
     }
 
     fn judge(&mut self) -> Option<Better> {
@@ -44,6 +44,8 @@ impl<F: Fn(u64, u64) -> Seen> Trial<F> {
             let link = (NodeId(1), LinkId(at as u64));
             placement.hear_gateway(now, link, Distances { round_trips, bytes_per_s });
         }
+        placement.round_trips =
+            (2..=5).map(|id| (NodeId(id), trip(1, seen(1).to_majority))).collect();
         placement.log_waits(ms(seen(1).log / 3), ms(seen(1).log * 2 / 3));
         for id in 1..=5 {
             let Seen { to_majority, pause, block, boundary, .. } = seen(id);
@@ -125,7 +127,7 @@ fn a_leader_makes_way_if_requests_keep_queueing_on_either_of_its_links_unless_al
     let leader = |seen: Seen| move |id, _| if id == 1 { seen } else { Seen::default() };
     for seen in [Seen { jitter: 300, ..<_>::default() }, Seen { log: 600, ..<_>::default() }] {
         let (at, better) = verdict([1, 1], leader(seen)).unwrap();
-        assert_eq!((at, better.flaw, better.tries), (2_600, Flaw::Far, 1));
+        assert_eq!((at, better.flaw, better.tries.shared), (2_600, Flaw::Far, 1));
         assert!(verdict([1, 1], |id, at| Seen { pause: 60, ..leader(seen)(id, at) }).is_none());
         let bursts =
             |id, at| if at % 4_000 < 1_500 { leader(seen)(id, at) } else { <_>::default() };
@@ -214,11 +216,29 @@ fn links_that_fill_under_every_leader_move_the_lead_twice_and_then_hardly_ever()
         let seen =
             move |_, at| Seen { log: if at >= full_from { 600 } else { 0 }, ..<_>::default() };
         let mut trial = Trial::new([1, 1], seen);
-        trial.placement = Placement::new(ms(0), tries);
+        trial.placement = Placement::new(ms(0), Counts { shared: tries, lone: 9 });
         let better = (0..10_000).find_map(|_| trial.judge()).unwrap();
-        (trial.now.as_secs(), better.tries)
+        (trial.now.as_secs(), better.tries.shared)
     };
     let in_a_row = [0, 1, 2, 3, 4].map(|tries| stays_s(tries, 1_000));
     assert_eq!(in_a_row, [(3, 1), (7, 2), (122, 3), (1_802, 4), (1_802, 5)]);
     assert_eq!(stays_s(4, 6_000), (8, 1), "these links have become narrow since");
+}
+
+#[test]
+fn one_gateways_trouble_must_last_half_a_minute_and_uses_up_no_try_for_the_leaders_own() {
+    let seen = |id, _| Seen { to_gateways: [if id == 1 { 900 } else { 0 }, 0], ..Seen::default() };
+    let (at, better) = verdict([9_000, 100], seen).unwrap();
+    assert_eq!((at / 1_000, better.tries), (32, Counts { shared: 0, lone: 1 }));
+}
+
+#[test]
+fn tries_keep_no_leader_that_is_merely_far() {
+    let mut trial = Trial::new([1, 1], |id, _| Seen {
+        to_gateways: [if id == 2 { 0 } else { 120 }; 2],
+        to_majority: 120,
+        ..Seen::default()
+    });
+    trial.placement = Placement::new(ms(0), Counts { shared: 3, lone: 3 });
+    assert_eq!(trial.next_move().map(|it| it.0), Some(2_600));
 }
