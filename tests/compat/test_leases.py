@@ -12,6 +12,7 @@ import random
 import re
 import socket
 import subprocess
+import threading
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -262,27 +263,31 @@ def test_a_backlog_keeps_only_a_live_makers_quotes(venue: Venue, end: str, reads
     with closing(Maker(venue)) as maker, closing(Maker(venue, wallet=TAKER)) as other:
         maker.lease(withinMs={"hangs": 2_000, "closes": 60_000, "": 10_000}[end])
         maker.bid(ETH, (str(PRICE), "0.01"))
-        until, is_alive = time.monotonic() + 12, not end
+        is_over, is_alive = threading.Event(), not end
 
         def fill_every_block() -> None:
-            while time.monotonic() < until:
+            while not is_over.wait(0.01):
                 other.send(other.sign("kestrelCancelAll"))
-                time.sleep(0.01)
+
+        def answer_pings() -> None:
+            while is_alive and not is_over.is_set():
+                maker.socket.recv_data(control_frame=True)
 
         with ThreadPoolExecutor() as pool:
-            pool.submit(fill_every_block)
-            for number in range(reads):
-                read = {
-                    "type": "orderStatus",
-                    "user": maker.wallet.address,
-                    "oid": f"0x{number:032x}",
-                }
-                request = {"type": "info", "payload": read}
-                maker.socket.send(json.dumps({"method": "post", "id": number, "request": request}))
-            if end == "closes":
-                maker.socket.send_close()
-            # Its pings are answered only while it reads.
-            while is_alive and time.monotonic() < until:
-                maker.socket.recv()
+            jobs = [pool.submit(fill_every_block), pool.submit(answer_pings)]
+            try:
+                for number in range(reads):
+                    user, oid = maker.wallet.address, f"0x{number:032x}"
+                    read = {"type": "orderStatus", "user": user, "oid": oid}
+                    request = {"type": "info", "payload": read}
+                    post = {"method": "post", "id": number, "request": request}
+                    maker.socket.send(json.dumps(post))
+                if end == "closes":
+                    maker.socket.send_close()
+                time.sleep(12)
+            finally:
+                is_over.set()
+        for job in jobs:
+            job.result()
         venue.let_pass(0.2)
         assert maker.coins() == ["ETH"] * is_alive

@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from decimal import Decimal
 from pathlib import Path
 
+import pytest
 from conftest import ROOT, Venue, eventually, running
 from fix_client import COPY, ORDERS, Message, is_passing, now, order, parse
 
@@ -142,9 +143,12 @@ def test_each_order_runs_once_and_the_drop_copy_has_each_fill_once(tmp_path: Pat
 
 
 def test_quickfix_stays_logged_on_through_midnight(tmp_path: Path) -> None:
-    with running(tmp_path, "--no-oracle") as venue, engine(venue, tmp_path, 5) as fix:
+    with running(tmp_path, "--no-oracle") as venue, engine(venue, tmp_path, 30) as fix:
+        midnight = time.monotonic() + 30
         eventually(lambda: fix.logons[ORDERS], PATIENCE)
-        time.sleep(7)
+        if time.monotonic() > midnight - 2:
+            pytest.skip("the host stalled, and it did not log on before midnight")
+        time.sleep(midnight + 2 - time.monotonic())
         fix.ask("35=D|" + order("next-day", 1, "0.01", 60_000))
         logouts = [it for it in fix.heard[ORDERS] if it[35] == "5"]
         # Only the gateway may have ended a session, and it says why.

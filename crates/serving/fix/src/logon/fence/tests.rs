@@ -165,3 +165,13 @@ async fn known_a_slow_clock_cannot_log_on_while_its_key_opens_many_sessions() {
     let logon = venue.log_on(NOW - Millis(20_000), ready(Ok(()))).await;
     assert!(logon.is_some(), "its clock is within what is allowed");
 }
+
+#[test]
+fn a_logon_ends_only_its_names_sessions_and_never_a_native_or_an_ended_one() {
+    let at = |time, name| SessionId::at(Millis(time), name);
+    let own = RequestId { key: KeyId(0), session: at(9, 7), seq: SEQ_MIN + 5 };
+    let others =
+        [(at(1, 7), 5), (at(2, 7), ENDED), (at(3, 8), SEQ_MIN + 9), (own.session, own.seq)];
+    let with = |seq| earlier_sessions(&[&others[..], &[(at(4, 7), seq)]].concat(), 7, own);
+    assert_eq!([SEQ_MIN + 2, SEQ_MIN + 6].map(with), [Some(vec![at(4, 7)]), None]);
+}
