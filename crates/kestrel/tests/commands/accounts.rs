@@ -51,7 +51,8 @@ fn a_closing_names_a_loan_and_then_pays_out_through_custody() {
         program call 14 --example lender shares --key ann.key !> paused
         admin close-account 13 --to iban !> account 13 owes lender 14, which is paused
         admin pause-program 14 --resume => done
-        program call 14 --example lender --spend 400 repay --key ann.key ~> "debt":0
+        program call 14 --example lender shares --key ann.key ~> "debt":400000000
+        program call 14 --example lender --spend 400 repay --key ann.key => "debt":0
         admin pause-program 14 => done
         program call 14 --example lender shares --key ann.key !> paused
         order sell 0.01 BTC 65000 as2 => accepted

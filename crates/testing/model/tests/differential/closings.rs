@@ -44,7 +44,14 @@ fn accounts_that_are_closed() {
     let mix = Mix { size: 1, admin: 1, extreme: 1, calls: 4, restores: 1 };
     let must_see = "Closing:WindingDown Closing:Paying Closing:Closed Closing:Stopped TiedToProgram
         Closing:Stuck(AccountRestricted) Closing:Stuck(MarketNotOpen) AccountClosed NotTwoStep";
-    crate::agree_on(|seed| history_with(World::closings_act, seed, mix), 0..80, must_see);
+    let history = |seed| {
+        let mut steps = history_with(World::closings_act, seed, mix);
+        if seed >= 80 {
+            steps.insert(steps.len() / 2, Step::Activate(Rules(7)));
+        }
+        steps
+    };
+    crate::agree_on(history, 0..120, must_see);
 }
 
 /// Account 1 is the other customer, and the first program is account 3.

@@ -61,5 +61,5 @@ fn history(seed: u64) -> Vec<Step> {
 #[test]
 fn any_field_at_the_edge_of_its_range() {
     let must_see = "Committed Trapped Refused WakeUp Liquidated AmountOutOfRange TimeOutOfRange SettingOutOfRange";
-    crate::agree_on(history, 0..48, must_see);
+    crate::agree_on(history, 0..64, must_see);
 }

@@ -107,3 +107,14 @@ fn kill_switches_and_firms_limits() {
         Admin:KeepFirmLimits Liquidated Triggered CallTraded";
     crate::agree_on(history, 0..100, must_see);
 }
+
+#[test]
+fn kill_switches_and_firms_limits_of_rules_7_hold_on() {
+    let mix = Mix { size: 1, admin: 2, extreme: 1, calls: 6, restores: 1 };
+    let history = |seed| {
+        let mut steps = history_with(World::firms_act, seed, mix);
+        steps.insert(steps.len() / 2, Step::Activate(Rules(7)));
+        steps
+    };
+    crate::agree_on(history, 0..20, "Blocked Removed:Firm");
+}

@@ -212,11 +212,18 @@ impl Step<'_> {
         let is_closed = |head: &UpdateHead| {
             head.answer.is_none() && self.before.accounts[&head.account].is_being_closed
         };
+        let is_closings = |who: AccountId, id| {
+            self.events().any(|(head, event)| {
+                matches!(event, Event::Placed { order, .. } if head.account == who && Some(order.client_id) == id && is_closed(&head))
+            })
+        };
         let acts = |(head, event): (UpdateHead, &Event)| {
             is_blocked(head.account)
                 && match event {
                     Event::Placed { order, .. } if is_closed(&head) => !order.reduce_only,
-                    Event::Filled(fill) if is_closed(&head) => fill.kind == FillKind::Maker,
+                    Event::Filled(fill) if is_closings(head.account, fill.client_id) => {
+                        fill.kind == FillKind::Maker
+                    }
                     Event::Placed { .. } | Event::Replaced { .. } | Event::Triggered { .. } => true,
                     Event::Filled(fill) => matches!(fill.kind, FillKind::Maker | FillKind::Taker),
                     Event::Queued { .. } => head.answer.is_some(),

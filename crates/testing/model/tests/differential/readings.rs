@@ -28,6 +28,7 @@ pub struct Reading {
     pub profile: AccountProfile,
     /// By its own kill switch, or its family's.
     pub is_blocked: bool,
+    /// Under rules whose closings trade past a kill switch.
     pub is_being_closed: bool,
     pub keys: Vec<(KeyId, KeyGrant)>,
     pub grants: Vec<(AccountId, LastingGrant)>,
@@ -89,7 +90,8 @@ impl Reading {
             is_blocked: read!(machine, FirmLimits, who).is_some_and(|it| it.is_blocked()),
             is_being_closed: read!(machine, Closing, who)
                 .and_then(|it| it.closing)
-                .is_some_and(|it| it.stage != ClosingStage::Closed),
+                .is_some_and(|it| it.stage != ClosingStage::Closed)
+                && machine.rules().closes_as_the_venue(),
             keys: read!(machine, Keys, who).unwrap_or_default(),
             grants: read!(machine, Grants, who).unwrap_or_default(),
             ownership: read!(machine, Ownership, who),

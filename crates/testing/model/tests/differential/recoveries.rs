@@ -59,12 +59,14 @@ fn recoveries_and_vetoes() {
     let mix = Mix { size: 1, admin: 1, extreme: 1, calls: 0, restores: 2 };
     let history = |seed: u64| {
         let mut steps = history_with(World::recoveries_act, seed, mix);
-        if seed % 8 == 1 {
+        if seed >= 48 {
+            steps.insert(steps.len() / 2, Step::Activate(Rules(7)));
+        } else if seed % 8 == 1 {
             steps.insert(steps.len() / 4, Step::Activate(Rules(6)));
         }
         steps
     };
     let must_see = "Recovery:Begun Recovery:Vetoed Recovery:Cancelled Recovery:Completed
         NeedsSafeguards KeyTooNew NoRecovery Admin:CancelRecovery Admin:SetRecoveryDelay";
-    crate::agree_on(history, 0..48, must_see);
+    crate::agree_on(history, 0..72, must_see);
 }

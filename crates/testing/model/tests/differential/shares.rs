@@ -109,5 +109,5 @@ fn shares_come_back_as_the_debt_changes() {
         log.steps.insert(0, Step::ShrinkBudgets(random.random_range(2..12)));
         log.steps
     };
-    crate::agree_on(history, 0..90, "Debt Withheld VenueInDebt");
+    crate::agree_on(history, 0..180, "Debt Withheld VenueInDebt");
 }
