@@ -12,7 +12,7 @@ from time import sleep
 from typing import Any
 
 import websocket
-from conftest import Venue
+from conftest import Venue, eventually
 from fix_client import Fix, Session, now, order
 from test_extremes import ACTIONS, READS
 from test_guards import signed
@@ -46,11 +46,11 @@ def mutated(random: Random, text: str) -> str:
     return text
 
 
-def drain(read: Callable[[], object]) -> None:
+def drain(read: Callable[[], str | bytes], heard: list[str | bytes]) -> None:
     def run() -> None:
         with suppress(OSError, websocket.WebSocketException):
-            while read():
-                pass
+            while data := read():
+                heard.append(data)
 
     threading.Thread(target=run, daemon=True).start()
 
@@ -88,25 +88,28 @@ def test_sockets(venue: Venue) -> None:
             request = {"type": "action", "payload": action}
         return {"method": "post", "id": number, "request": request}
 
+    heard: list[str | bytes] = []
     with unharmed(venue) as stack:
         for seed in SEEDS:
             print("seed", seed)
             random, url = Random(seed), venue.url.replace("http", "ws") + "/ws"
             socket = stack.enter_context(closing(websocket.create_connection(url, 60)))
-            drain(socket.recv)
+            drain(socket.recv, heard)
             with suppress(OSError, websocket.WebSocketException):
                 for number in range(300):
                     socket.send(mutated(random, json.dumps(message(random, number))))
+        eventually(lambda: len(heard) > 150 * len(SEEDS), 120)
 
 
 def test_fix(venue: Venue) -> None:
+    heard: list[str | bytes] = []
     with unharmed(venue) as stack:
         for seed in SEEDS:
             print("seed", seed)
             random = Random(seed)
             fix = Session(partial(Fix, venue, name=f"BOT{seed}"), venue.key(0)).fix
             stranger = Fix(venue)
-            drain(partial(stack.enter_context(fix.socket).recv, 1 << 16))
+            drain(partial(stack.enter_context(fix.socket).recv, 1 << 16), heard)
             with suppress(OSError):
                 logon = stranger.logon(venue.key(0), "|20003=1-1").decode()
                 stack.enter_context(stranger.socket).sendall(mutated(random, logon).encode())
@@ -114,3 +117,4 @@ def test_fix(venue: Venue) -> None:
                 for kind, body in random.choices(FIX, k=200):
                     fix.send(kind, mutated(random, body))
                 fix.socket.sendall(mutated(random, fix.frame(*FIX[0]).decode()).encode())
+        eventually(lambda: str(heard).count("8=FIX") > 20 * len(SEEDS), 120)

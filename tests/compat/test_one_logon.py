@@ -261,7 +261,7 @@ def test_a_thief_who_spends_every_near_nonce_cannot_keep_its_token(maker: Custom
     maker.wallet = Account.from_key(maker.venue.wallets[0]["private_key"])
     socket, nothing = maker.logged_on(), maker.forge({"type": "kestrelCancelAll", "asset": 2})
     assert not runs(socket, nothing | {"nonce": now() + 3_600_000})
-    taken = now() + 8_000
+    taken = now() + 2_000
     assert runs(socket, nothing | {"nonce": taken})
     revocation = maker.sign({"type": "kestrelRevokeToken", "id": maker.token["id"]}, nonce=taken)
     for _ in "first", "resend":

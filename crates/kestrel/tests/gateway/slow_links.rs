@@ -201,9 +201,15 @@ async fn an_action_is_not_refused_for_the_fate_of_another_with_its_nonce() -> Re
     post(2, None, first + 1).await?;
     owner.run(Op::Permit { permission: Permission::UnboundActions, allowed: false }).await?;
     slow_down(&delay_ms, 400).await;
-    for nonce in first + 2..first + 7 {
+    let mut has_run = false;
+    for nonce in first + 2..first + 500 {
         let (told, _) = tokio::try_join!(post(1, own, nonce), post(2, None, nonce))?;
         assert!(!told.contains(r#""err""#), "{told}");
+        has_run |= told.contains(r#""ok""#);
+        if has_run && nonce >= first + 7 {
+            break;
+        }
     }
+    assert!(has_run);
     Ok(())
 }
