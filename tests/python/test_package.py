@@ -364,11 +364,12 @@ def test_calls_keep_their_places_among_other_requests(venue: Venue) -> None:
         async with await AsyncClient.connect(*files(venue, 6), timeout=PATIENCE) as client:
             receipts = await asyncio.gather(*(client.call(deposit) for _ in range(12)))
             assert [it.call for it in receipts] == sorted(it.call for it in receipts)
-            misspelt = Call(vault, {"depsit": {}})
+            misspelt, updates = Call(vault, {"depsit": {}}), await client.updates()
             made = [client.call(misspelt), client.call(deposit), client.kill(), client.lift()]
             outcomes = await asyncio.gather(*made, return_exceptions=True)
             assert isinstance(outcomes[0], ValueError), outcomes
-            assert isinstance(outcomes[1], kestrel.Reverted), outcomes
+            first = (await anext(updates)).events[0]
+            assert getattr(first, "kind", None) == "queued", first
 
     asyncio.run(asyncio.wait_for(run(), PATIENCE))
 

@@ -678,24 +678,26 @@ fn a_call_whose_receipt_no_gateway_can_bring_ends_in_doubt() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path());
     let line = r#"program call 11 --example vault --spend 10 {"deposit":{"amount":10000000,"min_shares":0}}"#;
-    let mut command = kestrel(dir.path(), &format!("{line} --timeout 20"));
-    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut said = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
-    assert!(said.any(|line| line.contains("is queued")));
     let gateways = up.pids(|name| name.starts_with("gateway"));
-    gateways.iter().for_each(|pid| kill_process(*pid, Signal::STOP).unwrap());
-    let deadline = Instant::now() + PATIENCE;
-    while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(100));
-    }
-    let has_ended = child.try_wait().unwrap().is_some();
-    gateways.iter().for_each(|pid| kill_process(*pid, Signal::CONT).unwrap());
-    assert!(has_ended, "it still waits");
-    let said = Vec::from_iter(said).join("\n");
-    // On a stalling host, the receipt can come before the gateways are stopped.
-    if !child.wait().unwrap().success() {
-        assert!(up.follow_advice(&said).contains("a repeat"), "{said}");
-    }
+    let signal_all = |signal| gateways.iter().for_each(|pid| kill_process(*pid, signal).unwrap());
+    let without_gateways = || {
+        let mut command = kestrel(dir.path(), &format!("{line} --timeout 20"));
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+        assert!(said.any(|line| line.contains("is queued")));
+        signal_all(Signal::STOP);
+        let deadline = Instant::now() + PATIENCE;
+        while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        let has_ended = child.try_wait().unwrap().is_some();
+        signal_all(Signal::CONT);
+        assert!(has_ended, "it still waits");
+        (!child.wait().unwrap().success()).then(|| Vec::from_iter(said).join("\n"))
+    };
+    // On a stalling host, a receipt can come before the gateways are stopped.
+    let said = (0..3).find_map(|_| without_gateways()).expect("every receipt came too soon");
+    assert!(up.follow_advice(&said).contains("a repeat"), "{said}");
 }
 
 #[test]
