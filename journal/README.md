@@ -66,6 +66,7 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [Finishing a dead leader's boundary](finishing-a-boundary.md)
 - [Fitting Hyperliquid's API onto the native rules](hyperliquid-api.md)
 - [FIX without state in gateways](fix-without-state-in-gateways.md)
+- [FIX's names in the state](fix-names-in-the-state.md)
 - [Freezing earlier rules](seam.md)
 - [Fresh memory](page-faults.md)
 - [Funding from the prices that takers were shown](funding-from-shown-prices.md)
@@ -81,6 +82,7 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [How far matching is from the hardware](matching-roofline.md)
 - [How near settling is to its floor](settling-roofline.md)
 - [How the books are laid out, and how their misses are hidden](book-layout.md)
+- [Judging a leader by what orders meet](judging-a-leader-end-to-end.md)
 - [Keeping a crowd away from bystanders](crowds.md)
 - [Keeping a search of the records cheap at any age](record-summaries.md)
 - [Keeping records for good](permanent-records.md)
@@ -105,11 +107,14 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [One lean matcher, and shards that book its fills](lean-matcher.md)
 - [One logon for a socket](one-logon-for-a-socket.md)
 - [One measure of a slow leader](who-leads.md)
+- [One reckoning for every flow of money](reckoning-every-flow.md)
 - [One replica, written once for threads and for the simulator](replica-stages.md)
 - [One rule for fills under doubt](one-rule-for-fills-under-doubt.md)
 - [One rule for what a restore carries over](carrying-over.md)
 - [One scan of the archive's index](one-scan.md)
 - [One set of checks for an order](one-acceptor.md)
+- [One table of what a restore reads](what-a-restore-reads.md)
+- [One type for what parties share](one-type-for-what-parties-share.md)
 - [Operators' roles and safeguards](operators-roles.md)
 - [Orders that are gone before anyone sees them](lazy-ladders.md)
 - [Owners, upgrades, wake-ups and lasting grants](owners-and-upgrades.md)
@@ -133,6 +138,7 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [Sharing a volume, and trusting a sync](disk-space.md)
 - [Sharing debt among withdrawals](sharing-debt.md)
 - [Showing trouble](troubles.md)
+- [Slowing admission before matching pauses](braking-for-the-archive.md)
 - [Splitting the exchange's state](sharding-the-state.md)
 - [Statements for a period](statements.md)
 - [Stops from before a halt](stops-from-before-a-halt.md)
