@@ -16,7 +16,7 @@ order, cancel and replace. Its result tells a later name to the stream, so drop 
 |---|---|
 | A replace gives its order a new tag | A name of 27 characters takes 178 bits. It fits in the client id and the tag together, and the id cannot change |
 | The engine knows FIX's orders by a mark in their ids | It adds a test to every order in three fast paths, and has no room for a later name |
-| The engine rejects duplicates itself | It would have to bar an order by a later operation, or put the name first. Only a request's first operation makes way for itself. The fence makes a session's view final. That was a wrong guess for two `SenderCompID`s, which can still both run a name that they send together |
+| The engine rejects duplicates itself | It would have to bar an order by a later operation, or put the name first. Only a request's first operation makes way for itself. The fence makes a session's view final. That was a wrong guess for two `SenderCompID`s, which both ran a name that they sent together. So the engine now [rejects a repeat](bugs/two-sessions-ran-one-name.md) as well |
 | Keep every name | Nothing bounds that |
 | **An operation that only records** | Orders of other protocols pay one comparison for each request |
 

@@ -55,6 +55,8 @@ impl Row for LaterRow {
 pub(crate) struct NameBook {
     counts: SideTable<CountsRow>,
     firsts: SideTable<FirstRow>,
+    /// The same ids. None is there twice.
+    taken: BTreeSet<(AccountId, ClientOrderId)>,
     laters: SideTable<LaterRow>,
     /// The places of those, by order.
     places: BTreeSet<(AccountId, ClientOrderId, u64)>,
@@ -82,6 +84,13 @@ pub(crate) fn renames(request: &Request) -> bool {
 }
 
 impl NameBook {
+    /// Whether a request is a named order whose name is among the last. Another session's stream may lag.
+    #[inline(always)]
+    pub fn is_repeat(&self, request: &Request) -> bool {
+        matches!(&request.ops[..], [Op::Place { order, .. }, Op::Name(_)]
+            if self.taken.contains(&(request.account, order.client_id)))
+    }
+
     /// Runs a request's [`Op::Name`], but for what depends on a replace's result.
     pub fn take(&mut self, request: &Request, now: Millis) -> Result<Event, Reject> {
         let [named, Op::Name(naming)] = &request.ops[..] else { return Err(Reject::NotPermitted) };
@@ -115,8 +124,11 @@ impl NameBook {
             it.ahead.note(made, now);
         });
         self.firsts.set((Letter, (account, firsts)), Some(FirstRow(id)));
-        if firsts > NAMES_KEPT {
-            self.firsts.set((Letter, (account, firsts - NAMES_KEPT)), None);
+        self.taken.insert((account, id));
+        let oldest = (Letter, (account, firsts.saturating_sub(NAMES_KEPT)));
+        if let Some(&FirstRow(old)) = self.firsts.get(&oldest) {
+            self.firsts.set(oldest, None);
+            self.taken.remove(&(account, old));
         }
         // An earlier order with this id must not hand its names down.
         while let Some(place) = self.last_place(account, id) {
@@ -195,7 +207,13 @@ impl NameBook {
             self.index(key, old);
             return Some(());
         }
-        self.firsts.load(key, value).map(drop).or_else(|| self.counts.load(key, value).map(drop))
+        // Records come in the order of their places, so a name goes before it comes again.
+        if let Some((key @ (_, (account, _)), old)) = self.firsts.load(key, value) {
+            old.inspect(|it| _ = self.taken.remove(&(account, it.0)));
+            self.taken.extend(self.firsts.get(&key).map(|it| (account, it.0)));
+            return Some(());
+        }
+        self.counts.load(key, value).map(drop)
     }
 
     pub fn take_edits(&mut self) -> NameEdits {
@@ -207,7 +225,8 @@ impl NameBook {
     }
 
     pub fn bytes(&self) -> usize {
-        let places = self.places.len() * size_of::<(AccountId, ClientOrderId, u64)>();
+        let places =
+            (self.places.len() + self.taken.len()) * size_of::<(AccountId, ClientOrderId, u64)>();
         self.counts.bytes() + self.firsts.bytes() + self.laters.bytes() + places
     }
 }

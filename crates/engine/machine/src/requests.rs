@@ -227,7 +227,8 @@ impl Machine {
         let rules = self.rules();
         let standing = self.leases[account].note_request(request, rules);
         let is_in_time = standing != Standing::Expired && is_live(request, rules, self.head.time);
-        let mut bar = (!is_in_time).then_some(Reject::Expired);
+        let repeat = self.names[account].is_repeat(request).then_some(Reject::DuplicateClientId);
+        let mut bar = (!is_in_time).then_some(Reject::Expired).or(repeat);
         let mut is_plain = bar.is_none() && !self.exchange.owes(account);
         let turns_before = self.exchange.turns_left();
         ahead.skip(&request.ops[..ops_done]);

@@ -195,6 +195,7 @@ impl Follower {
         let (kind, market) = (reports::exec_type(event)?, markets.get(step.market()?)?);
         let report = match event {
             Event::Declined { order, extras, reason } => {
+                self.orders.note_taken(order.client_id);
                 let placed = Event::Placed {
                     order: *order,
                     order_id: Default::default(),

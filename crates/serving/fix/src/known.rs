@@ -216,7 +216,7 @@ impl KnownOrders {
         Some(former)
     }
 
-    fn note_taken(&mut self, name: ClientOrderId) {
+    pub fn note_taken(&mut self, name: ClientOrderId) {
         if names::is_given(name) {
             self.taken.add(name);
         }

@@ -240,6 +240,11 @@ impl Model {
         }
         let begun = self.now.exchange.begin_request(request);
         let (call_before, mut bracket) = (self.slow.last_call, begun.map(drop));
+        if self.now.exchange.repeats_a_name(request)
+            && self.check_request(request, &request.ops[0]) != Err(Reject::Expired)
+        {
+            bracket = bracket.and(Err(Reject::DuplicateClientId));
+        }
         for (at, op) in request.ops.iter().enumerate() {
             if let [Op::Cancel(name), Op::Place { order, .. }, ..] = &request.ops[at..]
                 && is_numbered[at + 1]

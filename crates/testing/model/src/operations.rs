@@ -90,7 +90,10 @@ impl Model {
             Op::Disconnect { session, seq } => exchange.disconnect(who, request.id, *session, *seq),
             Op::Name(naming) => {
                 let result = match (&request.ops[..], **naming) {
-                    ([Op::Place { .. }, _], Naming::First(_)) => Event::Done,
+                    ([Op::Place { order, .. }, _], Naming::First(_)) => {
+                        exchange.note_name(who, order.client_id);
+                        Event::Done
+                    }
                     (
                         [
                             Op::Cancel(OrderRef::Id(_))

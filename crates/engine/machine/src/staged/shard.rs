@@ -172,7 +172,8 @@ impl ShardRun<'_> {
             && standing == Standing::Usual
             && is_live(request, admitting.rules, admitting.now)
             && !self.exchange.owes(account)
-            && !renames(request);
+            && !renames(request)
+            && !self.names.is_repeat(request);
         let is_set_aside = is_usual && self.set_call_aside(request, role);
         if is_usual && !is_set_aside {
             let ids = is_address.then(|| self.shared.ids_for(start, due));

@@ -56,12 +56,12 @@ fn the_last_names_and_that_of_each_live_order_are_kept_and_survive_a_checkpoint(
         venue.send(ALICE, replace(id, 10 * id + 1, 8));
     }
     venue.send(ALICE, [2, 3].map(|id| Op::cancel(ClientOrderId(id))));
-    venue.send(ALICE, place(3, START));
-    assert_eq!(later(&mut venue), [(1, 10), (1, 11), (2, 20), (2, 21)]);
+    assert_eq!(later(&mut venue), [(1, 10), (1, 11), (2, 20), (2, 21), (3, 30), (3, 31)]);
     for id in 100..100 + NAMES_KEPT {
         venue.send(ALICE, place(id, START));
     }
     assert_eq!(later(&mut venue), [(1, 11)]);
+    assert!(rejection(&venue.send(ALICE, place(100, START))).is_some());
     let kept = names(&mut venue);
     assert!(kept.first.iter().map(|it| it.0).eq(100..100 + NAMES_KEPT));
     venue.seal_all();
@@ -87,14 +87,12 @@ fn the_latest_time_of_making_that_lay_ahead_is_kept() {
     assert_eq!(times.map(|it| kept.may_have(it)), [true, false, true]);
 }
 
-/// Each session checks names against its own stream, which may not have told it yet.
 #[test]
-#[should_panic(expected = "it runs once")]
-fn known_an_order_that_two_sessions_send_at_once_runs_twice() {
+fn an_order_that_two_sessions_send_at_once_runs_once() {
     let mut venue = Venue::new(2);
     venue.send(BOB, [limit(1, Side::Sell, MARK - 1, 20)]);
     venue.send(ALICE, place(1, START));
-    assert!(rejection(&venue.send(ALICE, place(1, START))).is_some(), "it runs once");
+    assert_eq!(rejection(&venue.send(ALICE, place(1, START))), Some(Reject::DuplicateClientId));
 }
 
 #[test]

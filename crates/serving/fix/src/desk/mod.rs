@@ -240,7 +240,10 @@ impl Desk {
         }
         ahead.note(made, now);
         let place = Op::Place { order, extras: Some(extras.into()) };
-        Ok(Plan::Run(Kind::New(order, extras), office.named(place, Naming::First(made))))
+        // The venue has the name of an order that it has rejected, and would take this one for a duplicate.
+        let ops =
+            if fate.is_some() { vec![place] } else { office.named(place, Naming::First(made)) };
+        Ok(Plan::Run(Kind::New(order, extras), ops))
     }
 
     /// The order that a message names by `OrderID`, or else by this field.

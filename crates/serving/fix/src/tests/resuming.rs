@@ -259,3 +259,18 @@ fn a_replay_pushes_none_of_the_last_replaces_names_out() {
     rig.send("D", &bid("2500"));
     assert_eq!((rig.heard(&[ORD_REJ_REASON]), rig.requests()), (vec!["6".into()], vec![]));
 }
+
+#[test]
+fn a_rejected_orders_name_can_be_used_again() {
+    let (mut rig, reason) = (Rig::trading(None), kestrel_types::Reject::MarginShort);
+    let Event::Placed { order, extras, .. } = placed("a") else { unreachable!() };
+    let declined = Event::Declined { order, extras: extras.clone(), reason };
+    let story = OrderStory::after(None, head(1), &declined);
+    rig.update((OWN, 1), None, vec![declined]);
+    rig.messages();
+    rig.send("D", &bid("a"));
+    let question = search_for(&mut rig, &["a"]);
+    rig.tell_stories(question, vec![story], None);
+    let [ToGateway::Request { ops, .. }] = &rig.asked()[..] else { panic!("it must run") };
+    assert_eq!(ops[..], [Op::Place { order, extras }]);
+}

@@ -158,6 +158,8 @@ struct Account {
     ops_in_block: usize,
     /// Where it has sent an empty ladder in this block, beyond its rate limit.
     late_pulls: Vec<MarketId>,
+    /// The ids of its named orders.
+    first_names: Vec<ClientOrderId>,
     met_in_vain: u64,
 }
 
@@ -303,6 +305,21 @@ impl Exchange {
         for market in &mut self.markets {
             (market.last_trade, market.last_delta) = (history.floor(), history.floor());
         }
+    }
+
+    pub fn note_name(&mut self, who: AccountId, id: ClientOrderId) {
+        self.account_mut(who).first_names.push(id);
+    }
+
+    /// Whether a request is a named order with the id of one of the last 2,000.
+    pub fn repeats_a_name(&self, request: &Request) -> bool {
+        let [Op::Place { order, .. }, Op::Name(_)] = request.ops[..] else { return false };
+        self.account(request.account)
+            .first_names
+            .iter()
+            .rev()
+            .take(2_000)
+            .any(|it| *it == order.client_id)
     }
 
     /// Runs a maker's operation. Key changes, calls and opening accounts are not the exchange's.
