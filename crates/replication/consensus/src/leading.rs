@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// What a leader adds to its patience where slow disks have a part in a stall.
 const DISKS_SLACK: Duration = Duration::from_secs(1);
+/// How many times its patience it waits for a follower to receive anything at all.
+const FIRST_ENTRY_PATIENCES: u32 = 5;
 /// How long a handover waits for a majority to receive what is under way.
 const DRAIN_MAX: Duration = Duration::from_secs(1);
 /// It waits on if the rest will take less than this.
@@ -240,7 +242,11 @@ impl Leading {
         if now < since + patience || commit < engine.committed().index {
             return false;
         }
-        let is_fed = |it: &Follower| it.fed_at.is_some_and(|at| now < at + patience);
+        // A link may be busy with an earlier leader's entries for minutes, and still bring none of this one's.
+        let is_early = now < self.answers_due + FIRST_ENTRY_PATIENCES * patience;
+        let is_fed = |it: &Follower| {
+            it.fed_at.is_some_and(|at| now < at + patience) && (is_early || it.received > 0)
+        };
         let is_reached =
             |id: &NodeId| self.is_reachable(*id, now) && self.followers.get(id).is_some_and(is_fed);
         let others = || engine.members().voters.iter().filter(|id| **id != engine.id());
@@ -255,14 +261,15 @@ impl Leading {
     pub fn log_transit(&self, engine: &Engine, now: Duration) -> Duration {
         let voters = self.followers.iter().filter(|(id, _)| engine.members().voters.contains(id));
         let heard = voters.filter(|(id, _)| **id != engine.id() && self.is_reachable(**id, now));
-        let transits = heard.map(|(id, Follower { arriving, .. })| {
-            // A follower that waits for its disk tells of an entry only at the next heartbeat.
-            let small = engine.distances.to(*id).usual + self.timing.heartbeat;
-            arriving.usual().max(arriving.waited(now)).saturating_sub(small)
-        });
-        let mut transits = Vec::from_iter(transits.chain([Duration::ZERO]));
-        transits.sort_unstable();
-        transits.get(engine.members().majority() - 1).copied().unwrap_or_default()
+        let to_majority = |time: &dyn Fn(NodeId, &Lap) -> Duration| {
+            let times = heard.clone().map(|(id, it)| time(*id, &it.arriving));
+            let mut times = Vec::from_iter(times.chain([Duration::ZERO]));
+            times.sort_unstable();
+            times.get(engine.members().majority() - 1).copied().unwrap_or_default()
+        };
+        // A follower that waits for its disk tells of an entry only at the next heartbeat.
+        let small = to_majority(&|id, _| engine.distances.to(id).usual) + self.timing.heartbeat;
+        to_majority(&|_, arriving| arriving.usual().max(arriving.waited(now))).saturating_sub(small)
     }
 
     /// The lag of the most level follower that could take over.

@@ -11,8 +11,9 @@ use crate::{
 use rand::seq::SliceRandom;
 use std::time::Duration;
 
-/// By then it must have served for [`STEADY`]. Two broken hosts may lead in turn, on clocks that are a quarter slow.
-const BOUND: Duration = Duration::from_secs(25);
+/// By then it must have served for [`STEADY`]. Two hosts that only one gateway finds broken may lead in turn, for
+/// 14 s each, on clocks that are a quarter slow.
+const BOUND: Duration = Duration::from_secs(45);
 /// How long every answer must be prompt, with no longer gap between two.
 const STEADY: Duration = Duration::from_secs(2);
 const PROMPT: Duration = Duration::from_secs(1);

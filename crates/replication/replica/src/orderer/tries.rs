@@ -15,7 +15,7 @@ const FILLING: Duration = Duration::from_secs(5);
 /// Once it has, it is over after this long without a wait.
 const RELIEF: Duration = Duration::from_secs(10);
 /// A gateway that alone has trouble most likely has a bad link of its own. So that must last this long.
-pub(super) const LONE_PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const LONE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How many leaders in a row have made way because of their links.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

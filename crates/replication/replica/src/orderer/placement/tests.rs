@@ -226,10 +226,10 @@ fn links_that_fill_under_every_leader_move_the_lead_twice_and_then_hardly_ever()
 }
 
 #[test]
-fn one_gateways_trouble_must_last_half_a_minute_and_uses_up_no_try_for_the_leaders_own() {
+fn one_gateways_trouble_must_last_ten_seconds_and_uses_up_no_try_for_the_leaders_own() {
     let seen = |id, _| Seen { to_gateways: [if id == 1 { 900 } else { 0 }, 0], ..Seen::default() };
     let (at, better) = verdict([9_000, 100], seen).unwrap();
-    assert_eq!((at / 1_000, better.tries), (32, Counts { shared: 0, lone: 1 }));
+    assert_eq!((at / 1_000, better.tries), (12, Counts { shared: 0, lone: 1 }));
 }
 
 #[test]
