@@ -109,8 +109,16 @@ impl FromIterator<Happening> for EarlierFills {
 impl EarlierFills {
     /// The [sum](Known::traded) of an order as it stood after a block, if all its fills are here.
     pub fn sum_of(&self, order: &Known, as_of: BlockId) -> Option<u128> {
-        let own = self.0.get(&order.story.id)?.iter().filter(|it| it.0 <= as_of);
-        let is_whole = own.clone().map(|it| it.2.0).sum::<u64>() == order.filled().0;
-        is_whole.then(|| own.map(|(_, price, lots)| u128::from(price.0) * u128::from(lots.0)).sum())
+        // The oldest may be of an earlier order with its id.
+        let (mut left, mut sum) = (order.filled().0, 0);
+        for (_, price, lots) in self.0.get(&order.story.id)?.iter().rev().filter(|it| it.0 <= as_of)
+        {
+            left = left.checked_sub(lots.0)?;
+            sum += u128::from(price.0) * u128::from(lots.0);
+            if left == 0 {
+                return Some(sum);
+            }
+        }
+        None
     }
 }

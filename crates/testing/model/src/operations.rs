@@ -25,6 +25,22 @@ impl Model {
         Ok(())
     }
 
+    fn name(&mut self, request: &Request, naming: Naming) -> Result<(), Reject> {
+        let result = match (&request.ops[..], naming) {
+            ([Op::Place { order, .. }, _], Naming::First(_)) => {
+                self.now.exchange.note_name(request.account, order.client_id);
+                Event::Done
+            }
+            (
+                [Op::Cancel(OrderRef::Id(_)) | Op::Replace { order: OrderRef::Id(_), .. }, _],
+                Naming::Later(name),
+            ) => Event::Named(name.into()),
+            _ => return Err(Reject::NotPermitted),
+        };
+        self.now.exchange.tell(request.account, result);
+        Ok(())
+    }
+
     /// Runs an operation that is allowed. It has a `reference` if a movement runs as it.
     pub(crate) fn perform(
         &mut self,
@@ -88,24 +104,7 @@ impl Model {
                 exchange.replace_lease(who, request.id, *session);
             }
             Op::Disconnect { session, seq } => exchange.disconnect(who, request.id, *session, *seq),
-            Op::Name(naming) => {
-                let result = match (&request.ops[..], **naming) {
-                    ([Op::Place { order, .. }, _], Naming::First(_)) => {
-                        exchange.note_name(who, order.client_id);
-                        Event::Done
-                    }
-                    (
-                        [
-                            Op::Cancel(OrderRef::Id(_))
-                            | Op::Replace { order: OrderRef::Id(_), .. },
-                            _,
-                        ],
-                        Naming::Later(name),
-                    ) => Event::Named(name.into()),
-                    _ => return Err(Reject::NotPermitted),
-                };
-                exchange.tell(who, result);
-            }
+            Op::Name(naming) => self.name(request, **naming)?,
             Op::ReserveMemory { deployer, bytes } => self.now.reserve(who, *deployer, *bytes)?,
             Op::Admin(admin) if let Admin::Amend(amendment) = **admin => {
                 let action = Op::Admin(exchange.amended(amendment)?.into());

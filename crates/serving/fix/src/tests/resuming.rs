@@ -201,7 +201,9 @@ fn the_mean_price_counts_earlier_fills_if_the_logon_has_read_them_all() {
         let event = filled("a", lots, 0);
         Happening { head: head(block), update: UpdateSeq(block), place: 0, event }
     };
-    for (fills, mean) in [(vec![(2, 1), (3, 3), (6, 2)], "100"), (vec![(3, 3), (6, 1)], "0")] {
+    for (fills, mean) in
+        [(vec![(1, 7), (2, 1), (3, 3), (6, 2)], "100"), (vec![(3, 3), (6, 1)], "0")]
+    {
         let fills = EarlierFills::from_iter(fills.into_iter().map(earlier));
         let mut rig = resumed_with(vec![live("a")], Names::default(), fills);
         rig.send("H", "11=a");
