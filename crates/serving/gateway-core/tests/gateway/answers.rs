@@ -157,6 +157,28 @@ fn a_resend_is_settled_beyond_the_reach_of_one_search() {
 }
 
 #[test]
+#[should_panic(expected = "it waits behind another customer's resends")]
+fn known_a_resend_waits_behind_all_of_another_customers() {
+    let mut rig = Rig::new(1, Settings::default());
+    let send_all = |rig: &mut Rig| {
+        [(1, 10_000), (2, 1)].map(|(account, count)| {
+            let user = rig.log_on(account, 0, Updates::AnswersOnly);
+            (0..count).for_each(|_| _ = rig.submit(user, order()));
+            rig.run_ms(100);
+            user
+        })
+    };
+    let first = send_all(&mut rig);
+    rig.run_ms(5_000);
+    assert_eq!(rig.venue.ran.len(), 10_001);
+    NODES.iter().for_each(|node| rig.replicas.get_mut(node).unwrap().query_lag = 2);
+    let again = send_all(&mut rig);
+    rig.run_ms(1_000);
+    let [told, told_again] = [first[1], again[1]].map(|user| rig.users[user].fates());
+    assert!(told_again == told, "it waits behind another customer's resends");
+}
+
+#[test]
 fn overload_keeps_throughput_bounds_the_queue_and_lets_cancels_through() {
     let mut rig = Rig::new(1, Settings { window_ops_min: 100, ..Settings::default() });
     let (quoter, canceller) =
