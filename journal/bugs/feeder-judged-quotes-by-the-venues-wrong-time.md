@@ -6,13 +6,14 @@
 
 **Cause.** The feeder took a quote's age from the venue's time, so that its own clock need not be right. But that time makes up for a step slowly, on purpose, and past a minute it waits for the operator.
 
-**Fix.** Each replica's status now says how far its clock is from the venue's time, and the feeder asks while its own clock differs. If its clock and most voters' agree against the venue's time, the first quote that is fresh by only one of the two decides which counts.
+**Fix.** Each replica's status now says how far its clock is from the venue's time, and the feeder asks while its own clock differs. If its clock and most voters' agree against the venue's time, each market's first quote that is fresh by only one of the two decides which counts, until the next step.
 
 | Option | Why not |
 |---|---|
 | Take a quote that is fresh by either the venue's time or the feeder's clock | A feeder whose clock is slow would pass a late source |
 | Go by the voters' clocks alone | A wrong jump of theirs, which the venue's time withstands, would stop all prices at once |
 | Take the middle one of the venue's time, the voters' clocks and the feeder's | Built first. An independent test showed that it is the row above whenever all hosts share a time server |
+| One verdict for all markets, until the clocks and the venue agree | Built second. Another test showed that one late quote stopped all markets, and that the verdict outlived the correction of a wrong step |
 
 A source that is late by just the error of the wrong time, at its first quote after the step, still passes for fresh. Nothing that the feeder can see tells it from a live source after the opposite step.
 

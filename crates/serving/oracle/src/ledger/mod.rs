@@ -80,8 +80,8 @@ pub(crate) struct Ledger {
     clock: (Millis, Instant),
     /// How many milliseconds [the clocks](crate::clocks) are ahead of that.
     lead: i64,
-    /// While they differ, whether the source's times have shown the clocks to be right, or the venue.
-    follows_clocks: Option<bool>,
+    /// Since the clocks' last step, whether a market's quotes have shown them to be right, or the venue.
+    follows_clocks: HashMap<String, bool>,
     /// By name, which outlasts a restore where a number may not.
     feeds: BTreeMap<String, Feed>,
     /// The markets of each symbol in upper case.
@@ -121,7 +121,7 @@ impl Ledger {
             live: None,
             clock,
             lead: 0,
-            follows_clocks: None,
+            follows_clocks: HashMap::new(),
             feeds,
             markets,
             strangers: Default::default(),
@@ -136,8 +136,10 @@ impl Ledger {
         if venue_time + Millis(self.ages.max.as_millis() as u64) < self.clock.0 {
             self.feeds.values_mut().for_each(Feed::forget_newest);
         }
+        if lead == 0 || lead.abs_diff(self.lead) > kestrel_types::CLOCK_TOLERANCE.0 {
+            self.follows_clocks.clear();
+        }
         (self.clock, self.lead) = ((venue_time, now), lead);
-        self.follows_clocks.take_if(|_| lead == 0);
     }
 
     pub fn set_markets(&mut self, all: Vec<MarketInfo>) {
@@ -269,7 +271,7 @@ impl Ledger {
         for name in names {
             let offer = quote.ticks(self.feeds[&name].spec()).and_then(|price| {
                 let time = quote.millis()?;
-                let expires = self.expiry(time, since, at)?;
+                let expires = self.expiry(&name, time, since, at)?;
                 let exact = quote.price.parse().unwrap_or_default();
                 let is_carried = quote.is_carried;
                 Ok(Offer { number, price, exact, time, is_carried, changes, resumption, expires })
@@ -281,18 +283,19 @@ impl Ledger {
         }
     }
 
-    /// The first quote that is fresh by only one of the venue's time and the clocks decides which of them is right.
+    /// A market's first quote that is fresh by only one of the venue's time and the clocks decides which of them is right.
     fn expiry(
         &mut self,
+        name: &str,
         time: Option<Millis>,
         since: Instant,
         now: Instant,
     ) -> Result<Instant, Skip> {
         let [by_venue, by_clocks] = [0, self.lead].map(|it| self.expiry_by(it, time, since, now));
         if by_venue.is_ok() != by_clocks.is_ok() {
-            self.follows_clocks.get_or_insert(by_clocks.is_ok());
+            self.follows_clocks.entry(name.into()).or_insert(by_clocks.is_ok());
         }
-        if self.follows_clocks == Some(true) { by_clocks } else { by_venue }
+        if self.follows_clocks.get(name) == Some(&true) { by_clocks } else { by_venue }
     }
 
     /// A quote is as old as its own time says, or else as long as it may have waited to be read.

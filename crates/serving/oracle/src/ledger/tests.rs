@@ -219,17 +219,18 @@ fn only_a_newer_quote_is_sent_and_only_once() {
 #[test]
 fn while_the_clocks_differ_from_the_venues_time_the_source_shows_which_is_right() {
     for (first, later, gives) in [
-        ("BTC 1 T+20000", "ETH 2 T+0", "too_old"),
-        ("BTC 1 T+20000", "ETH 2 T+20000", "ETH=2"),
-        ("BTC 1 T+0", "ETH 2 T+20000", "bad_time"),
-        ("BTC 1 T+0", "ETH 2 T+0", "ETH=2"),
+        ("BTC 1 T+20000", "BTC 2 T+0", "too_old"),
+        ("BTC 1 T+20000", "BTC 2 T+20001", "BTC=2"),
+        ("BTC 1 T+0", "BTC 2 T+20000", "bad_time"),
+        ("BTC 1 T+0", "BTC 2 T+1", "BTC=2"),
+        ("BTC 1 T+0", "ETH 2 T+20000", "ETH=2"),
     ] {
         let mut rig = Rig::new("");
         rig.ledger.set_time(Millis(NOW), 20_000, rig.now);
         assert_eq!(rig.gives("BTC 3 T+10000"), "bad_time");
         assert_eq!([first, later].map(|it| rig.gives(it)), ["BTC=1", gives], "{first}, {later}");
-        rig.ledger.set_time(Millis(NOW), 0, rig.now);
-        assert_eq!(rig.gives("ID 4 T+0"), "ID=4");
+        rig.ledger.set_time(Millis(NOW), 30_000, rig.now);
+        assert_eq!(rig.gives("BTC 4 T+30000"), "BTC=4", "the clocks have stepped again");
     }
 }
 

@@ -3,6 +3,7 @@
 use super::{End, Hear, MESSAGE_BYTES_MAX, Message};
 use anyhow::{Context, Result, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::sockopt::socket_recv_buffer_size;
 use rustix::{fd::AsFd, io::retry_on_intr, pipe::fcntl_setpipe_size, stdio::stdin};
 use std::io::{self, BufRead, BufReader, Read};
 use tokio::{sync::mpsc, time::Instant};
@@ -59,7 +60,9 @@ struct Input<Fd> {
 impl<Fd: AsFd> Input<Fd> {
     /// The buffer is as large as the pipe, so each read empties that.
     fn buffered(fd: Fd) -> BufReader<Self> {
-        let (bytes, now) = (fcntl_setpipe_size(&fd, WANTED_PIPE_BYTES), Instant::now());
+        // Some parents give a socket.
+        let bytes = fcntl_setpipe_size(&fd, WANTED_PIPE_BYTES);
+        let (bytes, now) = (bytes.or_else(|_| socket_recv_buffer_size(&fd)), Instant::now());
         BufReader::with_capacity(
             bytes.unwrap_or(PIPE_BYTES),
             Self { fd, empty_at: now, since: now },
@@ -107,5 +110,16 @@ mod tests {
         assert!(second >= first, "the pipe was emptied after the first");
         let [(flood, _), (_, next)] = [20, 1].map(&mut pass);
         assert!(next <= flood, "its writer may have been waiting");
+    }
+
+    #[test]
+    fn a_large_message_is_no_backlog_on_a_socket_either() {
+        let (reader, mut writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        let (mut input, written) = (Input::buffered(reader), Instant::now());
+        let [_, second] = [(); 2].map(|()| {
+            writer.write_all(("x".repeat(35_000) + "\n").as_bytes()).unwrap();
+            next_line(&mut input).unwrap().unwrap().since
+        });
+        assert!(second >= written);
     }
 }
