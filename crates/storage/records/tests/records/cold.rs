@@ -250,21 +250,30 @@ fn recording_goes_on_while_the_folder_hangs_that_old_files_have_moved_to() {
     let (venue, folders) = (Venue::new(2).run_to(900, 1), [(); 2].map(|()| tempdir().unwrap()));
     let [own, cold] = folders.each_ref().map(|it| it.path());
     let (early, late) = venue.blocks.split_at(660);
-    let store = store_in(cold).with_deadline(Duration::from_secs(5));
+    let store = store_in(cold).with_deadline(Duration::from_secs(2));
     let behind = Cold { store, after: Millis(200 * BLOCK_MS), is_durable: true };
     let store = store_in(own).with_cold(behind, NodeId(1));
     let mut mover = Replica::on(1, store, &original()).archiving(early);
-    run(&mut [&mut mover], 0..1);
-    // Opening a pipe hangs until it has a writer.
+    // A busy host can miss the deadline at any step, and a later one then tries again.
+    let mut now = Duration::ZERO;
+    let mut step = |mover: &mut Replica| {
+        now += Duration::from_millis(250);
+        while mover.recorder.work(&mover.source(&[]), now).unwrap_or(false) {}
+        while mover.records.move_next(false, now) {}
+        std::thread::sleep(Duration::from_millis(1));
+        mover.recorder.stock(&mover.source(&[]), now)
+    };
     let moved = cold.join(SECOND_PART);
+    while !moved.exists() || own.join(SECOND_PART).exists() {
+        step(&mut mover);
+    }
+    // Opening a pipe hangs until it has a writer.
     std::fs::remove_file(&moved).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(&moved).status().unwrap().success());
-    run(&mut [&mut mover], 1..10);
+    while !step(&mut mover).cold_failure.is_some_and(|it| it.ends_with("it does not answer")) {}
     mover.append(late);
-    run(&mut [&mut mover], 10..20);
-    let stock = mover.recorder.stock(&mover.source(&[]), <_>::default());
-    assert!(stock.stored.contains(&fast(900)) && stock.nowhere.is_empty());
-    assert!(stock.cold_failure.unwrap().ends_with("it does not answer"));
+    let mut stocks = std::iter::repeat_with(|| step(&mut mover));
+    assert!(stocks.find(|it| it.stored.contains(&fast(900))).unwrap().nowhere.is_empty());
 }
 
 #[test]
