@@ -38,7 +38,8 @@ back_by_a_restore() {
         "$bin/last" cluster wait
         shows "rules $last_rules since" "$bin/last" status
         "$bin/last" admin withdrawals release --accept-unknown
-        "$bin/last" status --json | grep -P '"name":"(carrying_over|records_|order_records_)' && fail "it has alarms"
+        said=$("$bin/last" status --json) || fail "it gives no status"
+        grep -P '"name":"(carrying_over|records_|order_records_)' <<<"$said" && fail "it has alarms"
         grep -P 'waiting for its records|unreadable|is damaged' replica-?.log && fail "it cannot read its stores"
         refuses "kill switch" "$bin/last" order buy 0.01 BTC 60000 --key kestrel-data/keys/account-4.key
         shows frozen "$bin/last" admin account 3

@@ -127,6 +127,23 @@ fn candles_of_the_first_format_open_whole() {
     check(&mut open(&replica, &copy), &venue.blocks[..venue.blocks.len() - 20]).unwrap();
 }
 
+/// A known issue: without a backup's candles, the scan goes from the first block on.
+#[test]
+fn even_the_newest_candle_is_refused_until_all_old_records_are_read() {
+    let (venue, folder) = (weeks(8), tempdir().unwrap());
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(&venue.blocks);
+    run(&mut [&mut replica], 0..5);
+    let mut replica = Replica::new(1, folder.path(), &original()).archiving(&venue.blocks[1_400..]);
+    run(&mut [&mut replica], 0..5);
+    let mut chart = open(&replica, &Arc::new(SimDisk::new(0)));
+    assert!(chart.advance(&replica.archive.reader().held()).unwrap());
+    let (head, interval) = (venue.blocks[1_649].close.unwrap(), Interval::all().next().unwrap());
+    let newest = ChartQuery::Candles { market: MARKET, interval, from: head.time, to: head.time };
+    let refusal = chart.answer(newest, head).expect_err("take it out of the README's known issues");
+    assert_eq!(refusal.to_string(), "the candles are catching up");
+    caught_up(chart, &replica).answer(newest, head).unwrap();
+}
+
 #[test]
 fn a_restored_replica_goes_on_from_its_backups_candles_unless_they_have_abandoned_trades() {
     let (old, folder, disk) = (weeks(8), tempdir().unwrap(), Arc::new(SimDisk::new(0)));

@@ -96,16 +96,17 @@ fn kill_switches_and_firms_limits() {
     let history = |seed: u64| {
         let mut steps = history_with(World::firms_act, seed, mix);
         match seed % 8 {
+            _ if seed >= 125 => steps.insert(steps.len() / 3, Step::Activate(Rules(7))),
+            _ if seed >= 100 => tell_late(&mut steps, seed),
             0 => steps.insert(0, Step::ShrinkBudgets(1 + (seed % 9) as u16)),
             1 => steps.insert(steps.len() / 3, Step::Activate(Rules(6))),
-            2 | 3 => tell_late(&mut steps, seed),
             _ => steps.iter_mut().for_each(|step| keep_limits_in_restore(step, seed)),
         }
         steps
     };
     let must_see = "Blocked MarketNotAllowed OrderTooLarge PositionLimit Removed:Firm Held:Firm Memo:FirmLimits
         Admin:KeepFirmLimits Liquidated Triggered CallTraded";
-    crate::agree_on(history, 0..100, must_see);
+    crate::agree_on(history, 0..137, must_see);
 }
 
 #[test]
