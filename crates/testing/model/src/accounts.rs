@@ -195,6 +195,10 @@ impl Model {
         ended.retain(|it| it.0 <= self.now.exchange.now.max(time));
         ended.sort();
         ended.into_iter().for_each(|(_, (who, key))| self.revoke(who, key));
+        self.do_what_was_deferred();
+    }
+
+    pub(crate) fn do_what_was_deferred(&mut self) {
         while !self.deferred.is_empty() {
             let (who, change) = self.deferred.remove(0);
             match change {

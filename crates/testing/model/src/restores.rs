@@ -260,6 +260,7 @@ impl Model {
 
     fn make_amends(&mut self, amends: &Amends) {
         self.run_held(None);
+        self.do_what_was_deferred();
         let (venue, exchange) = (AccountId::VENUE, &mut self.now.exchange);
         let mut lost = Vec::from_iter(amends.rights.iter().filter(|it| !it.2).map(|it| it.0));
         lost.retain(

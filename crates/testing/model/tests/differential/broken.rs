@@ -57,3 +57,51 @@ fn grants_brackets_and_isolated_pools_break_their_promises_only_under_rules_5() 
     crate::agree_on(history, 0..1, must_see);
     seldom_broken().agree();
 }
+
+/// A known issue, in rules 7 too.
+#[test]
+#[should_panic(expected = "IsolatedOrdersHoldMargin")]
+fn known_an_isolated_pool_lacks_initial_margin_for_an_order_after_a_wild_price() {
+    let (mut log, lots) = (Writer::new(), 1 << 20);
+    let guards = Guards { jump: Ppm(60_000), band: Ppm(400_000), ..Guards::default() };
+    log.admin(Admin::SetGuards(Guards { jump_wait: Millis(1_500), doubt: Ppm(900_000), ..guards }));
+    let (maintenance, backstop, position_max) = (Ppm(50_000), Ppm(5_000), Lots(1 << 40));
+    let terms =
+        MarketTerms { leverage_max: 20, maintenance, backstop, position_max, ..<_>::default() };
+    let terms = MarketTerms {
+        liquidation_fee: backstop,
+        maker_fee: Ppm(100),
+        taker_fee: Ppm(400),
+        ..terms
+    };
+    let spec = MarketSpec { name: "M".into(), tick_value: 1_000_000_000, lot_decimals: 2, terms };
+    log.admin(Admin::ListMarket { spec, mark: Ticks(83_700) });
+    log.admin(Admin::HoldTakers { market: MARKET, holds: false });
+    log.admin(Admin::SetPositionCap { market: MARKET, value: Atoms(10_i128.pow(24)) });
+    [123_749_793_792_000_000_001, 10_i128.pow(21)].into_iter().for_each(|it| log.open_account(it));
+    let price = |log: &mut Writer, it| {
+        log.send(AccountId::VENUE, KeyId(1), vec![Op::SetPrices(vec![(MARKET, Ticks(it))])])
+    };
+    let quote = |bids: &[(u32, u64)], asks: &[(u32, u64)]| {
+        let level = |it: &(u32, u64)| Level { price: Ticks(it.0), lots: Lots(it.1) };
+        let [bids, asks] = [bids, asks].map(|it| it.iter().map(level).collect());
+        Op::Quote(Ladder { market: MARKET, first_id: ClientOrderId(20), bids, asks }.into())
+    };
+
+    log.ops(1, [Op::SetLeverage { market: MARKET, leverage: 10, mode: MarginMode::Isolated }]);
+    log.ops(2, [Op::place(order(1, Side::Sell, 83_160, 7 * lots))]);
+    log.ops(1, [Op::place(order(1, Side::Buy, 84_000, 2 * lots))]);
+    log.ops(
+        1,
+        [quote(&[], &[(86_100, 2 * lots)]), Op::place(order(4, Side::Sell, 85_260, 8 * lots))],
+    );
+    price(&mut log, 93_660);
+    let bids = [(83_580, u64::MAX), (82_740, 5 * lots), (81_480, 7 * lots)];
+    log.ops(1, [quote(&bids, &[(84_420, lots), (84_840, 7 * lots)])]);
+    price(&mut log, 83_160);
+    log.ops(1, [Op::CancelAll { market: None }]);
+    log.close(100, 0);
+    log.ops(1, [Op::place(order(5, Side::Buy, 81_755, 7 * lots))]);
+    log.close(100, 0);
+    crate::compare::run(&log.steps, 0).unwrap();
+}
