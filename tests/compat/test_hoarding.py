@@ -183,7 +183,7 @@ def test_subscriptions_and_reads_are_not_held_as_trees(venue: Venue) -> None:
                 stranger.send(json.dumps({"method": "subscribe", "subscription": feed}))
                 assert json.loads(stranger.recv())["data"]["subscription"] == feed
         refused = venue.post("/info", {"type": "meta", "x": [nested] * 5_000})
-        assert refused.status_code == 400 and "arrays and objects" in refused.text
+        assert refused.status_code == 422 and "arrays and objects" in refused.text
         assert memory(venue, "VmRSS") - before < 200 * MIB
 
 

@@ -66,6 +66,11 @@ impl Socket {
         (network_of(peer), now)
     }
 
+    /// What the kernel holds for it to read.
+    pub fn unread_bytes(&self) -> Option<u64> {
+        rustix::io::ioctl_fionread(&self.tcp.stream).ok()
+    }
+
     /// Tells the peer that nothing more will be written.
     pub fn shut_down(&mut self) -> io::Result<()> {
         if let Some(tls) = &mut self.tls {

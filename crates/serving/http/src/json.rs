@@ -18,9 +18,9 @@ pub fn check_fits_a_tree(text: &[u8]) -> crate::Result<()> {
         text.len() > limit && text.iter().filter(|it| marks.contains(it)).count() > limit
     };
     if has_over(CONTAINERS_MAX, b"[{") || has_over(VALUES_MAX, b",") {
-        return crate::invalid(format!(
+        return Err(crate::ApiError::Malformed(format!(
             "A request has at most {VALUES_MAX} values, and {CONTAINERS_MAX} arrays and objects."
-        ));
+        )));
     }
     Ok(())
 }

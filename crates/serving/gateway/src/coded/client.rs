@@ -109,6 +109,9 @@ impl Client {
             self.backlog.read(Instant::now(), intake.bytes);
         }
         self.socket.is_listed = has_stopped || self.socket.may_have_input();
+        if self.socket.is_listed {
+            self.backlog.left(Instant::now(), || self.socket.unread_bytes());
+        }
         Ok(Left { input: self.socket.is_listed, work: true })
     }
 
