@@ -6,7 +6,7 @@
 
 **Cause.** A late closing counted once it stood. One that could not stand stayed on offer, and nothing noted the operator's decision.
 
-**Fix.** Any status but frozen that a request sets in a restored venue decides against the account's abandoned closings.
+**Fix.** Any status but frozen that a request sets in a restored venue decides against the account's abandoned closings. A late replica still lists the closing unless the account is active: at first it dropped that of an account which had only been restricted.
 
 **Test.** `no_later_freeze_brings_back_a_closing_that_the_operator_has_decided_against`.
 

@@ -113,9 +113,13 @@ impl Proceedings {
         done.flat_map(with_stand_ins).collect()
     }
 
-    /// Without the completed closings that a state has, or that its operator has since decided against.
+    /// Without the completed closings that a state has, or whose accounts its operator has since made active.
     pub fn open_in(mut self, machine: &Machine) -> Self {
-        self.closings.retain(|id, it| it.0 != Headway::Done || machine.awaits_closing(*id));
+        let is_open = |id| {
+            machine.exchange.controls().own(id).status != AccountStatus::Active
+                && machine.check_not_closed(id).is_ok()
+        };
+        self.closings.retain(|id, it| it.0 != Headway::Done || is_open(*id));
         self
     }
 

@@ -266,6 +266,15 @@ fn no_later_freeze_brings_back_a_closing_that_the_operator_has_decided_against()
 }
 
 #[test]
+fn a_late_replica_lists_the_closing_of_an_account_that_was_only_restricted_since() {
+    let told = findings_since(emptied(), close_and_wait);
+    let mut office = Office(restored_knowing(emptied, &Findings::default()));
+    crate::restores::send(&mut office.0, VENUE, set(AccountStatus::NoWithdrawals));
+    let left = tell_late(&mut office.0, &told);
+    assert!(left.contains("the closing of account 1 is UNDONE"), "{left}");
+}
+
+#[test]
 fn a_further_restore_lists_a_closing_until_the_operator_has_decided_against_it() {
     let backup = || Office::closing().0;
     let mut findings = Findings::default();
