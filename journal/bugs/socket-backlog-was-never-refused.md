@@ -25,4 +25,4 @@ After a whole window, a break now counts only if it lasts a quarter as long as t
 
 ## Cost
 
-A socket that is never empty for a whole second has its backlog refused, even if that is short.
+A socket that is never empty for a whole second has its backlog refused, even if that is short. A tester met that with 36 reads kept open, so a read's brief wait for its place now starts the clock anew.

@@ -19,6 +19,7 @@ use tokio::{sync::OwnedSemaphorePermit, sync::Semaphore, task::JoinSet};
 
 /// Reads of one socket that run or wait to be sent, since their replies can be large.
 const READS_MAX: usize = 16;
+const BRIEF_WAIT: Duration = Duration::from_secs(1);
 const ACTIONS_MAX: usize = 8_192;
 /// ccxt drops its socket at a message of 10 MiB.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
@@ -59,6 +60,8 @@ pub struct Posts {
     pub busy_from: Instant,
     /// The message that is being taken came at this time or later, when its socket was last empty.
     pub came_from: Instant,
+    /// When a read last had a brief wait for its place. A client that keeps many open never lets its socket run dry.
+    paced_at: Instant,
 }
 
 impl Drop for Posts {
@@ -91,6 +94,7 @@ impl Posts {
             leases,
             busy_from,
             came_from,
+            paced_at: came_from,
         }
     }
 
@@ -151,7 +155,11 @@ impl Posts {
 
     async fn read(&mut self, id: u64, request: Box<info::Request>) {
         while self.reading.try_join_next().is_some() {}
+        let waits_from = (self.reads.available_permits() == 0).then(Instant::now);
         let Some(place) = self.place_among(&self.reads, id).await else { return };
+        if waits_from.is_some_and(|it| it.elapsed() < BRIEF_WAIT) {
+            self.paced_at = Instant::now();
+        }
         let common = self.common.clone();
         self.reading.spawn(async move {
             let Common { caller, outbox, .. } = &*common;
@@ -221,7 +229,7 @@ impl Posts {
     ) -> Result<(usize, impl Future<Output = Ran> + use<>)> {
         signed.regular = Some(self.regular.clone());
         let (common, has_time) = (self.common.clone(), now < self.busy_from);
-        let backlog = now.saturating_duration_since(self.came_from);
+        let backlog = now.saturating_duration_since(self.came_from.max(self.paced_at));
         let (action, room) =
             Admitted::on(&common.socket, &common.caller, signed, has_time, backlog)?;
         let (weight, turn) = (action.weight, self.line.join());
