@@ -19,7 +19,7 @@ use std::time::Duration;
 
 /// What a leader adds to its patience where slow disks have a part in a stall.
 const DISKS_SLACK: Duration = Duration::from_secs(1);
-/// How many times its patience it waits for a follower to receive anything at all.
+/// How many times its patience it waits for a follower to receive its first entry.
 const FIRST_ENTRY_PATIENCES: u32 = 5;
 /// How long a handover waits for a majority to receive what is under way.
 const DRAIN_MAX: Duration = Duration::from_secs(1);
@@ -98,6 +98,8 @@ pub(crate) struct Leading {
     /// The members or the rules may change once this is committed: the last change of either, or
     /// this term's first entry.
     settled_index: u64,
+    /// This term's first entry.
+    first_index: u64,
     /// For a change of members, only those count that have stored this entry.
     pub proof_index: u64,
     /// Rules that wait for the next boundary.
@@ -124,6 +126,7 @@ impl Leading {
             commits: VecDeque::new(),
             handover: None,
             settled_index: last,
+            first_index: last,
             proof_index: 0,
             activating: None,
             addenda: Vec::new(),
@@ -245,7 +248,8 @@ impl Leading {
         // A link may be busy with an earlier leader's entries for minutes, and still bring none of this one's.
         let is_early = now < self.answers_due + FIRST_ENTRY_PATIENCES * patience;
         let is_fed = |it: &Follower| {
-            it.fed_at.is_some_and(|at| now < at + patience) && (is_early || it.received > 0)
+            it.fed_at.is_some_and(|at| now < at + patience)
+                && (is_early || it.received >= self.first_index)
         };
         let is_reached =
             |id: &NodeId| self.is_reachable(*id, now) && self.followers.get(id).is_some_and(is_fed);
