@@ -7,7 +7,7 @@ use crate::{
     gateway::GATEWAYS,
     host::Death,
     roster::machines,
-    slowness::draw as slowness,
+    slowness::{draw as slowness, narrow_and_half_broken},
     weather::Trouble,
     workload::parts,
 };
@@ -118,6 +118,7 @@ pub(crate) fn draw(aim: Aim, env: &mut Env) -> Plot {
             lasts,
         ),
         Trouble::SlowLink => Fault::SlowLinks(victim, env.millis(10..200), env.millis(500..12_000)),
+        Trouble::NarrowLink if env.chance(0.6) => return narrow_and_half_broken(some, lasts, env),
         it @ (Trouble::Limp | Trouble::SlowDisk | Trouble::NarrowLink) => slowness(it, some, env),
         Trouble::ClockJump if env.chance(0.6) => Fault::JumpClock(victim, env.draw(-5_000..5_000)),
         Trouble::ClockJump => return any_jump_and_back(&several, env),

@@ -43,10 +43,6 @@ impl Slowness {
 pub(crate) fn draw(trouble: Trouble, victims: Vec<NodeId>, env: &mut Env) -> Fault {
     let slowness = match trouble {
         Trouble::SlowDisk => Slowness::Disks(victims, env.millis(50..900)),
-        Trouble::NarrowLink if env.chance(0.6) => {
-            let (defect, paths) = defects::draw(victims[0], env);
-            Slowness::Paths(defect, paths)
-        }
         Trouble::NarrowLink => Slowness::Links(victims, Duration::from_micros(env.draw(20..500))),
         _ if env.chance(0.3) => Slowness::Executors(victims, env.millis(0..5)),
         _ => {
@@ -55,6 +51,17 @@ pub(crate) fn draw(trouble: Trouble, victims: Vec<NodeId>, env: &mut Env) -> Fau
         }
     };
     Fault::Slow(slowness, env.millis(500..8_000))
+}
+
+/// Narrows the links to these replicas, and a while later half breaks the first.
+pub(crate) fn narrow_and_half_broken(
+    ids: Vec<NodeId>,
+    later: Duration,
+    env: &mut Env,
+) -> crate::plots::Plot {
+    let (defect, paths) = defects::draw(ids[0], env);
+    let broken = Fault::Slow(Slowness::Paths(defect, paths), env.millis(500..8_000));
+    vec![(ms(0), draw(Trouble::NarrowLink, ids, env)), (later, broken)]
 }
 
 /// The faults of a script that [is of slowness](Script::is_of_slowness), each with its millisecond.

@@ -87,7 +87,7 @@ troubles! {
     SlowDisk,
     /// The leader is killed, frozen or cut off at a chosen point of a boundary.
     Boundary,
-    /// The links to any number of replicas carry little of the log, or some of one's paths half work.
+    /// The links to any number of replicas carry little of the log, and often some of one's paths half work.
     NarrowLink,
 }
 
