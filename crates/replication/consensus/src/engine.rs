@@ -310,10 +310,12 @@ impl Engine {
             .then_some(progress.next_idx)
     }
 
-    /// The last entry that has been sent to a follower, unless the end of its log is being looked for.
+    /// The last entry that has been sent to a follower. While the end of its log is looked for, that is the probe's.
     pub fn sent(&self, peer: NodeId) -> u64 {
-        let progress = self.raft.prs().get(peer.0);
-        progress.filter(|it| it.state == ProgressState::Replicate).map_or(0, |it| it.next_idx - 1)
+        self.raft.prs().get(peer.0).map_or(0, |it| match it.state {
+            ProgressState::Replicate => it.next_idx - 1,
+            _ => it.next_idx.min(self.store().last().index),
+        })
     }
 
     /// The last entry that a follower has acknowledged to this leader.
