@@ -296,8 +296,8 @@ fn earlier_rules_and_then_an_activation() {
     );
 }
 
-#[test]
-fn requests_with_the_names_of_fix() {
+/// A history whose requests have the names that a FIX gateway adds.
+fn named_history(seed: u64) -> Vec<Step> {
     let name = |request: &mut Request| {
         let (seq, first) = (request.id.seq % 100_000, request.ops.first()?);
         let naming = match first {
@@ -306,15 +306,17 @@ fn requests_with_the_names_of_fix() {
         };
         (request.ops.len() == 1 || seq % 10 == 0).then(|| request.ops.push(Op::Name(naming.into())))
     };
-    let history = |seed| {
-        let mix = Mix { size: 1, admin: 1, extreme: 0, calls: 0, restores: 0 };
-        let mut steps = generate::history(seed, mix);
-        for step in &mut steps {
-            if let Step::Request(request) = step {
-                name(request);
-            }
+    let mix = Mix { size: 1, admin: 1, extreme: 0, calls: 0, restores: 0 };
+    let mut steps = generate::history(seed, mix);
+    for step in &mut steps {
+        if let Step::Request(request) = step {
+            name(request);
         }
-        steps
-    };
-    agree_on(history, 0..30, "Named Replaced Cancelled Gone NotPermitted Resumed");
+    }
+    steps
+}
+
+#[test]
+fn requests_with_the_names_of_fix() {
+    agree_on(named_history, 0..30, "Named Replaced Cancelled Gone NotPermitted Resumed");
 }

@@ -61,6 +61,7 @@ fn save_a_workload() {
         MIXES.iter().flat_map(|(mix, count)| (0..*count).map(|seed| generate::history(seed, *mix)));
     let histories =
         histories.chain(FEATURES.map(|feature| generate::history_with(feature, 2, FEATURES_MIX)));
+    let histories = histories.chain([crate::named_history(0)]);
     let logs = codec::encode(&histories.map(log_of).collect::<Vec<_>>());
     let path = format!("{MACHINE}/workloads/{}.lz4", Rules::NEWEST);
     std::fs::write(path, lz4_flex::block::compress_prepend_size(&logs)).unwrap();
@@ -88,6 +89,7 @@ fn save_recorded_logs() {
         steps
     });
     let histories = usual.into_iter().flatten().chain(with_features.into_iter().flatten());
+    let histories = histories.chain((100..104).map(crate::named_history));
     let histories = Vec::from_iter(histories.chain(in_debt).chain(upgrading).chain(activating));
 
     // Those that spend half their time under the last rules do not count towards this.
