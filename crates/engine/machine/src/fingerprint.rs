@@ -81,7 +81,7 @@ mod tests {
     use super::*;
 
     /// The fingerprint of unreleased rules, if there are any. It moves to [`RELEASED`] with them.
-    const OPEN: u128 = 0xbd0fe65cc98040c2c689a25a98183e95;
+    const OPEN: u128 = 0x94db1740ce5d25f005e9982f3e4a2d30;
 
     #[test]
     fn each_version_of_the_rules_does_what_it_did() {
