@@ -308,6 +308,28 @@ fn a_late_deposit_that_bounces_after_more_debt_leaves_none_of_that_to_newcomers(
 }
 
 #[test]
+#[should_panic(expected = "the newcomer bears older debt")]
+fn known_reversing_an_early_deposit_after_two_debts_costs_a_newcomer() {
+    // With none, the deposit never comes.
+    let [never, between, after] = [None, Some(1), Some(2)].map(|reversed_after_debts| {
+        let mut deposit = None;
+        let mut books = Books::in_debt_after(|books| {
+            let bouncer = books.open(0);
+            deposit = reversed_after_debts.and_then(|_| books.credit(bouncer, 5 * FUNDS.0));
+        });
+        let newcomer = books.open(0);
+        books.deposit(newcomer, FUNDS.0);
+        let early = deposit.take_if(|_| reversed_after_debts == Some(1));
+        early.into_iter().for_each(|it| books.reverse(it));
+        books.lose();
+        deposit.into_iter().for_each(|it| books.reverse(it));
+        books.settle_up(&[newcomer])[0]
+    });
+    assert!((between - never).abs() <= SLACK, "{between} for {never}");
+    assert!((after - never).abs() <= SLACK, "the newcomer bears older debt: {after} for {never}");
+}
+
+#[test]
 fn after_an_activation_a_reversal_tells_a_late_deposit_from_an_older_one() {
     for is_late in [false, true] {
         let mut bouncing = None;
