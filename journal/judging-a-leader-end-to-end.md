@@ -36,7 +36,8 @@ The count of tries goes from leader to leader, and ends once a successor's links
 
 **One gateway's bad uplink passed for the leader's.** A tester showed that it moved the lead at every burst, past an operator's hold, and used up the tries, so that a capped third leader stayed.
 The excuse also covered plain distance, and left the lead in a far site. Now what all gateways meet counts at once, and what only some do counts after 10 s, with tries of its own. Distance is never excused.
-That doubles the time that two broken hosts can cost, so the simulator's ordeal now allows 45 s, and not 25.
+That doubles the time that two broken hosts can cost, so the simulator's ordeal allows 10 s more than its 25 for each host whose links to gateways are broken.
+It needs that also where every gateway finds them broken: in seed 847 two such hosts lead in turn, for 10 s and 15 s. That is not mended.
 A venue with one gateway still cannot tell the two apart.
 
 **A hand-over on a narrow link timed out** while the log was still under way. It now waits for that. If after a second the rest would take three more, it tells the successor to stand without it, if that one can win without the leader's vote. Gateways resend the rest.

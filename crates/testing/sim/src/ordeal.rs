@@ -11,9 +11,10 @@ use crate::{
 use rand::seq::SliceRandom;
 use std::time::Duration;
 
-/// By then it must have served for [`STEADY`]. Two hosts that only one gateway finds broken may lead in turn, for
-/// 14 s each, on clocks that are a quarter slow.
-const BOUND: Duration = Duration::from_secs(45);
+/// By then it must have served for [`STEADY`].
+const BOUND: Duration = Duration::from_secs(25);
+/// Each host whose links to gateways are broken may lead for this much longer: those links take longest to judge.
+const PATIENCE: Duration = Duration::from_secs(10);
 /// How long every answer must be prompt, with no longer gap between two.
 const STEADY: Duration = Duration::from_secs(2);
 const PROMPT: Duration = Duration::from_secs(1);
@@ -22,6 +23,7 @@ const ALARM_AFTER: Duration = Duration::from_secs(5);
 pub(crate) struct Ordeal {
     began_at: Duration,
     can_serve: bool,
+    bound: Duration,
     steady_since: Duration,
     answered_at: Duration,
 }
@@ -34,6 +36,7 @@ impl Ordeal {
         if env.chance(0.8) {
             cast.sort_by_key(|id| Some(*id) != auditor.leader());
         }
+        let mut bound = BOUND;
         for &id in &cast[..if can_serve { minority } else { cast.len() }] {
             let to_all = cast.iter().map(|to| (Place::Replica(id), Place::Replica(*to)));
             let (defect, mut paths) = if can_serve {
@@ -45,13 +48,16 @@ impl Ordeal {
             if cast.iter().any(|id| env.network.old_builds.contains(id)) {
                 paths.retain(|it| matches!(it, (Place::Replica(_), Place::Replica(_))));
             }
+            if paths.iter().any(|it| !matches!(it, (Place::Replica(_), Place::Replica(_)))) {
+                bound += PATIENCE;
+            }
             tracing::info!(?defect, ?paths, "half breaks");
-            env.spoil(defect, paths, 2 * BOUND);
+            env.spoil(defect, paths, 4 * BOUND);
         }
         // No log is too narrow for this traffic.
         (env.weather.think, env.weather.business) = (ms(400), 0.0);
         (env.weather.storm, env.waits) = (Duration::MAX, Vec::new());
-        Self { began_at: env.now, can_serve, steady_since: env.now, answered_at: env.now }
+        Self { began_at: env.now, can_serve, bound, steady_since: env.now, answered_at: env.now }
     }
 
     /// Says whether it is over. Call it several times a second.
@@ -75,7 +81,7 @@ impl Ordeal {
                 true => "half-broken hosts that cost time",
                 false => "half-broken hosts that cost none",
             });
-        } else if lasted >= BOUND {
+        } else if lasted >= self.bound {
             let (leader, defects) = (auditor.leader(), &env.network.defects);
             env.violation(format!(
                 "a sound majority does not serve; {leader:?} leads; {defects:?}"
