@@ -226,6 +226,15 @@ fn links_that_fill_under_every_leader_move_the_lead_twice_and_then_hardly_ever()
 }
 
 #[test]
+#[should_panic(expected = "a narrow leader stays")]
+fn known_a_third_leader_on_narrow_links_keeps_the_lead() {
+    let seen = |id, _| Seen { log: if id == 1 { 600 } else { 0 }, ..Seen::default() };
+    let mut trial = Trial::new([1, 1], seen);
+    trial.placement = Placement::new(ms(0), Counts { shared: 2, lone: 0 });
+    assert!(trial.next_move().is_some(), "a narrow leader stays");
+}
+
+#[test]
 fn one_gateways_trouble_must_last_ten_seconds_and_uses_up_no_try_for_the_leaders_own() {
     let seen = |id, _| Seen { to_gateways: [if id == 1 { 900 } else { 0 }, 0], ..Seen::default() };
     let (at, better) = verdict([9_000, 100], seen).unwrap();
