@@ -189,6 +189,7 @@ The commits between 0.6.0 and 0.7.0 that the entries name were merged into one, 
 - [What random faults under peak load found](fault-runs.md)
 - [What the fixes of 0.6.0 cost in speed](figures-of-0.6.0.md)
 - [What the fixes of 0.7.0 cost](cost-of-the-fixes-of-0.7.0.md)
+- [What the fixes of 0.8.0 cost](cost-of-the-fixes-of-0.8.0.md)
 - [What the planner guesses](planner.md)
 - [What the window waits for](late-plans.md)
 - [What uneven load showed](uneven-load.md)
