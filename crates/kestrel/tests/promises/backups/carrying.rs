@@ -232,10 +232,10 @@ async fn neither_a_backup_nor_a_damaged_folder_shows_how_the_venue_ended() {
     }
     site.shelve(&ALL, "old");
     site.lose_records();
-    // Its first batch, since its middle may be space that was never used.
+    // Its head. Its middle may be unused, and a peer's checkpoint covers its first batch if the start was slow.
     let segment = whole::files(&site.path("old-3/log")).pop().unwrap();
     let mut bytes = std::fs::read(&segment).unwrap();
-    bytes[64] ^= 1;
+    bytes[24] ^= 1;
     std::fs::write(segment, bytes).unwrap();
     let folders = ["old-1", "old-2", "old-3", "later"].map(|it| site.path(it));
     let flags = Vec::from_iter(folders.iter().flat_map(|it| ["--abandoned", text(it)]));
